@@ -191,7 +191,7 @@ class Machine:
                     Path("/proc/sys", key.replace(".", "/")).write_text(value)
                 except OSError:
                     print("not set:", key)
-        sh(f"rm -f {self.results}/*; touch prepared; sync")
+        sh("touch prepared; sync")
 
     def _environment(self) -> dict[str, str]:
         env = {"RUST_LOG": LOG, "NO_COLOR": "1", "KESTREL_FILLER_METER": "/dev/shm/filler"}
@@ -269,6 +269,7 @@ class Machine:
 
     def collect(self) -> None:
         name, log = (self.number, "node.log") if self.index else ("lab", "lab.log")
+        sh(f"rm -f {self.results}/*")
         sh(f"grep -h '}}}}$' samples*.jsonl | xz -1 > {self.results}/{name}.jsonl.xz")
         sh(f"tail -c 3000 steps.log > {self.results}/steps{name}.log")
         sh(f"head -c 1000000 {log} | xz -3 > {self.results}/node{name}.log.xz")

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_client::{Rejected, TransferFate};
+use kestrel_client::{MAX_BATCH, Rejected, TransferFate};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tokio::{
@@ -18,12 +18,15 @@ use tokio::{
 
 use super::{Parcel, Signed};
 use crate::{
+    accounts::LANES,
     lab::Lab,
     record::{Entry, Reply, Serial, Serials},
     scenario::Node,
 };
 
-const MOST_A_REQUEST: usize = 1024;
+const USUAL_REQUEST: usize = 1024;
+/// The last unit of a request may be a bundle that goes beyond this.
+const LARGEST_REQUEST: usize = MAX_BATCH - 96;
 /// Counted in blocks, not seconds, so that a halted chain is not flooded with copies.
 const PATIENCE_BLOCKS: u64 = 5;
 /// For so many a client believes a node that says it holds a transfer.
@@ -117,7 +120,8 @@ impl Submitter {
 
     async fn send(&mut self) {
         let (mut parcel, mut size) = (Parcel::new(), 0);
-        while size < MOST_A_REQUEST
+        let most = most_a_request(self.lab.scenario.load.rate.high() * *self.lab.surge.lock());
+        while size < most
             && let Some(next) = self.waiting.pop_first()
         {
             size += next.1.unit().records().len();
@@ -155,6 +159,12 @@ impl Submitter {
     fn entry(&self, further: usize) -> Node {
         self.entries[(self.turn + further) % self.entries.len()]
     }
+}
+
+/// A lane waits for each reply, so a request has room for half a second of its load. With less, far nodes
+/// run dry while a backlog waits in the lab.
+fn most_a_request(rate: f64) -> usize {
+    (rate as usize / LANES as usize / 2).clamp(USUAL_REQUEST, LARGEST_REQUEST)
 }
 
 /// Sends the plain transfers and then the bundles, and says whether all were accepted. None of a fresh parcel
@@ -199,4 +209,16 @@ async fn request(lab: &Lab, node: Node, units: &[&(Serial, Signed)], is_fresh: b
     let serials = if is_fresh { Serials::Fresh { first, count } } else { Serials::Again(serials) };
     lab.recorder.note(Entry::Submission { node, sent, serials, reply: Reply::from(reply) });
     accepted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lanes_carry_twice_the_peak_if_a_reply_takes_a_quarter_of_a_second() {
+        assert!(most_a_request(50_000.0) * LANES as usize * 4 >= 100_000);
+        assert_eq!(most_a_request(15_000.0), USUAL_REQUEST);
+        assert!(most_a_request(1e9) < MAX_BATCH);
+    }
 }
