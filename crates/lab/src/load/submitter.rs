@@ -118,14 +118,25 @@ impl Submitter {
             .retain(|(_, it)| pending.get(&it.unit().records()[0]).is_some_and(|sent| sent.valid));
     }
 
+    /// A transfer can become final while it waits to be sent again. Nodes may refuse a batch of those, and
+    /// all that waits behind it would then stay in the lab.
+    fn is_unpaid(&self, signed: &Signed) -> bool {
+        self.lab.pending.lock().contains_key(&signed.unit().payments()[0])
+    }
+
     async fn send(&mut self) {
         let (mut parcel, mut size) = (Parcel::new(), 0);
         let most = most_a_request(self.lab.scenario.load.rate.high() * *self.lab.surge.lock());
         while size < most
             && let Some(next) = self.waiting.pop_first()
         {
-            size += next.1.unit().records().len();
-            parcel.push(next);
+            if next.0 >= self.fresh || self.is_unpaid(&next.1) {
+                size += next.1.unit().records().len();
+                parcel.push(next);
+            }
+        }
+        if parcel.is_empty() {
+            return;
         }
         let is_fresh = parcel[0].0 >= self.fresh;
         self.fresh = self.fresh.max(parcel[parcel.len() - 1].0 + 1);
