@@ -6,11 +6,15 @@
 `opening.csv` has the balances of genesis, under `address,balance`. The chain must have begun with
 protocol 3, whose blocks show every fee. Kill `feed` at any time, or run two: each block is written
 in one transaction with the place to go on from. `check` compares the books with proven accounts.
+
+If the genesis, or the last feeding, is older than the chain's trusting period, set
+`KESTREL_CHECKPOINT` to a file from `kestrel validator checkpoint`, from someone you trust.
 """
 
 import asyncio
 import csv
 import json
+import os
 import sys
 from collections import Counter
 from pathlib import Path
@@ -99,6 +103,10 @@ async def main(command: str, database: str, urls: str, genesis_file: str, openin
         [(chain, height, after, checkpoint)] = await saved.fetchall()
         if chain != genesis["chain_id"]:
             sys.exit(f"these books are of the chain {chain}")
+        if file := os.environ.get("KESTREL_CHECKPOINT"):
+            # The newer of the two, since the variable may stay set for long.
+            both = filter(None, [checkpoint, json.loads(Path(file).read_text())])
+            checkpoint = max(both, key=lambda it: (it["set"]["serial"], it.get("in_office_ms", 0)))
         async with Client(urls.split(","), genesis, checkpoint) as client:
             if command == "feed":
                 watch = client.watch(None, height + 1, after=after, chain=chain)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 from contextlib import asynccontextmanager
+from dataclasses import replace
 
 import aiohttp
 import pytest
@@ -122,6 +123,33 @@ async def test_each_lie_is_caught_and_the_next_node_answers(network):
         assert (len(statement.lines), statement.complete_above) == (2, None)
         with pytest.raises(VerificationError):
             await client.statement(key.address)
+
+
+async def test_old_truths_give_way_to_the_newest_answer(network, monkeypatch):
+    key, old = network.payer(), {}
+    async with network.client(network.urls[4]) as client, aiohttp.ClientSession() as session:
+        while len(old) < 2:
+            await client.block(max(old, default=0) + 1)
+            async with session.get(f"{network.urls[4]}/v1/accounts/{key.address}?proof=true") as it:
+                if it.ok:
+                    old[(await it.json())["height"]] = await it.read()
+        paid = await client.send(await client.prepare(key, Part(key.address, 1)))
+        with pytest.raises(InputError, match="anchor"):
+            anchor = (await client.statement(key.address)).anchor
+            await client.statement(key.address, anchors=[replace(anchor, nonce="1")])
+
+    def oldest(body, request):
+        least = int(request.query["min_height"])
+        return next((it for height, it in old.items() if height >= least), body)
+
+    # With a right clock the honest answer is of about now, and with a wrong one none is.
+    for is_recent in lambda it: it.height >= paid.height, lambda _: False:
+        monkeypatch.setattr("kestrel_client.reading.is_of_about_now", is_recent)
+        async with (
+            proxy(network, "/accounts/", oldest) as url,
+            network.client([url, network.urls[4]]) as client,
+        ):
+            assert (await client.account(key.address)).nonce == 1
 
 
 async def test_no_node_holds_a_payment_up_or_sends_its_client_elsewhere(network):

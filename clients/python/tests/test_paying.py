@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+from contextlib import nullcontext
+from functools import partial
 
 import pytest
 from conftest import FUNDS, derive
@@ -165,6 +167,9 @@ async def test_a_client_follows_a_change_of_the_set_and_links_older_blocks(netwo
         async with network.client(checkpoint=start) as client:
             assert await client.send(payment) == paid
             assert await client.block(paid.height) == block
+            for call in partial(client.accounts, [fresh()]), client.burned_fees:
+                with pytest.raises(InputError, match="checkpoint") if start else nullcontext():
+                    await call(paid.height)
             renewed = await client.renew(old.file)
             assert (
                 verify_receipt(Trust(network.genesis, checkpoint), renewed.file).payment

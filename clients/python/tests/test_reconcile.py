@@ -1,18 +1,21 @@
 """examples/reconcile.py feeds a real PostgreSQL through kills. `JOB_SIZE` counts the kills."""
 
 import asyncio
+import json
 import os
 import random
+import runpy
 import shutil
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from kestrel_client import AccountKey, Part
+from kestrel_client import AccountKey, InputError, Part
 
 EXAMPLE = Path(__file__).parents[1] / "examples/reconcile.py"
 KILLS = int(os.environ.get("JOB_SIZE", 6))
@@ -118,3 +121,23 @@ async def test_no_account_differs_after_kills(network, database):
     database.rows("update accounts set balance = balance + 1 where nonce > 99 returning 1")
     check = subprocess.run([*start, "check", *where], stdout=subprocess.PIPE, text=True)
     assert check.returncode == 1 and key.public.hex() in check.stdout
+
+
+async def test_a_checkpoint_opens_a_chain_that_is_older_than_its_trusting_period(
+    network, database, monkeypatch, tmp_path
+):
+    async with network.client() as client:
+        await client.block(2)
+        (tmp_path / "checkpoint").write_text(json.dumps(client.checkpoint))
+    later = network.genesis["trusting"]["since_ms"] + 3_600_001
+    monkeypatch.setattr("kestrel_client.trust.now_ms", lambda: later)
+    where = database.url, network.urls[1], network.folder / "net/node0/genesis.json"
+    feed = partial(runpy.run_path(EXAMPLE)["main"], "feed", *where, network.folder / "opening.csv")
+    with pytest.raises(InputError, match="trusting period"):
+        await feed()
+    monkeypatch.setenv("KESTREL_CHECKPOINT", str(tmp_path / "checkpoint"))
+    feeder = asyncio.create_task(feed())
+    while database.rows("select height from progress") < [(2,)]:
+        assert not feeder.done(), feeder.exception()
+        await asyncio.sleep(0.02)
+    feeder.cancel()

@@ -80,14 +80,23 @@ class Reading:
         """At no lower height than this client has seen. That it is recent is the nodes' word."""
         key, least, verifier = address_bytes(address), given_height(min_height), self._verifier
         account = await self._nodes.ask(lambda node: verifier.account(node, key, least))
-        if not is_of_about_now(account) and len(self._nodes.all) > 1:
-            # An old truth verifies too. The chain may have halted, so it stands if none is newer.
-            signers, least = self._trust.first_height, account.height + 1
-            with suppress(KestrelError):
-                return await self._nodes.ask(lambda node: verifier.account(node, key, least), True)
-            if signers != self._trust.first_height:
-                return await self.account(address, min_height)
-        return account
+        if is_of_about_now(account) or len(self._nodes.all) == 1:
+            return account
+        # An old truth verifies too. The chain may have halted, so the newest of all nodes' stands.
+        signers, old = self._trust.first_height, [account]
+
+        async def question(node: Node) -> Account:
+            other = await verifier.account(node, key, least)
+            if is_of_about_now(other):
+                return other
+            old.append(other)
+            raise not_yet("its newest block is old")
+
+        with suppress(KestrelError):
+            return await self._nodes.ask(question, True)
+        if signers != self._trust.first_height:
+            return await self.account(address, min_height)
+        return max(old, key=lambda it: it.height)
 
     async def recent_account(self, address: str, min_height: int = 0) -> Account:
         """At a height that a quorum, asked after this call began, attests to be the newest."""
@@ -99,7 +108,7 @@ class Reading:
         keys, verifier = [address_bytes(it) for it in addresses], self._verifier
         if not keys:
             return []
-        at = (await self.account(keys[0].hex())).height if height is None else given_height(height)
+        at = (await self.account(keys[0].hex())).height if height is None else self._named(height)
         ask = self._nodes.ask if height is None else verifier.polled
         found, lacked = dict[bytes, Account](), len(keys)
         while left := [it for it in dict.fromkeys(keys) if it not in found]:
@@ -121,6 +130,14 @@ class Reading:
                 at, time = now.height, now.timestamp
                 found = {key: replace(it, height=at, timestamp=time) for key, it in found.items()}
         return [found[it] for it in keys]
+
+    def _named(self, height: int) -> int:
+        """The height of a state. If its set is unknown, every honest answer would look false."""
+        self._trust.check_age()
+        is_known = given_height(height) == 0 or self._trust.can_verify(height)
+        complaint = f"block {height} is older than the checkpoint or the trusting period"
+        require(is_known, complaint, "before_checkpoint")
+        return height
 
     async def block(self, height: int) -> BlockPayments:
         """All the payments of a final block. It waits if there is none at that height yet."""
@@ -180,9 +197,7 @@ class Reading:
     async def burned_fees(self, height: int | None = None) -> tuple[int, int]:
         """A final height, by default the newest, and the fees of protocol 3 up to there."""
         verifier = self._verifier
-        at = (
-            (await verifier.newest_account(MARK)).height if height is None else given_height(height)
-        )
+        at = (await verifier.newest_account(MARK)).height if height is None else self._named(height)
 
         async def question(node: Node) -> tuple[int, int]:
             answer = await node.json(f"/v1/fees?height={at}&proof=true")
@@ -221,7 +236,9 @@ class Reading:
         top = U64_MAX if to_height is None else given_height(to_height)
         with given("not an anchor"):
             least = max((given_height(it.height) for it in anchors), default=0)
+            are_whole = all(type(it.balance) is type(it.nonce) is int for it in anchors)
             are_own = all((it.chain_id, it.address) == (chain, key.hex()) for it in anchors)
+        require(are_whole, "an anchor's balance and nonce are ints")
         require(are_own, "an anchor is of another account or chain")
         proven = await verifier.newest_account(key, least)
         now = Anchor(chain, key.hex(), proven.height, proven.balance, proven.nonce)
