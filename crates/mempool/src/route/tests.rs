@@ -22,6 +22,7 @@ struct Bench {
     now: Instant,
     credit: Credit,
     used: HashMap<u64, usize>,
+    calls: HashMap<u64, usize>,
     senders: HashMap<u64, HashSet<Address>>,
     sees_proposals: bool,
 }
@@ -42,6 +43,7 @@ impl Bench {
             now: Instant::now(),
             credit: ALL,
             used: HashMap::new(),
+            calls: HashMap::new(),
             senders: HashMap::new(),
             sees_proposals: true,
         }
@@ -58,6 +60,7 @@ impl Bench {
                 self.router.poll(self.now, &schedules, self.sees_proposals, &mut self.pool, 0)
             {
                 let (view, taken) = (turn.round.view, transfers.len());
+                *self.calls.entry(view).or_default() += 1;
                 sent.extend((taken > 0).then_some((view, taken)));
                 self.senders.entry(view).or_default().extend(transfers.iter().map(|it| it.from));
                 if let Some(status) = status(view) {
@@ -359,4 +362,20 @@ fn a_half_that_is_ahead_is_not_taken_first() {
     let mut picking = bench.pool.picking(Spent::default(), 2);
     let taken = bench.pool.take(&mut picking, 1000);
     assert!(backlog[..900].iter().all(|(_, oldest)| taken.contains(oldest)));
+}
+
+/// The first leader's half has the front of the outbox, so the second is sent nothing for now.
+#[test]
+fn a_second_leader_that_is_sent_nothing_is_not_called_again_at_once() {
+    for half in [0, 1] {
+        let mut bench = Bench::in_step();
+        bench.credit.share = 5000;
+        bench.router.deliveries.clear();
+        let of = |it: &Identified| it.1.from.0.iter().map(|it| u64::from(*it)).sum::<u64>() % 2;
+        let mut backlog = Vec::from_iter((5..40_000).map(|from| pay(from, 0, 1, 0)));
+        backlog.sort_by_key(|it| of(it) ^ half);
+        bench.pool.submit(&backlog).unwrap();
+        bench.run(900, COMING);
+        assert!(bench.calls[&4] <= 10, "{half}: {:?}", bench.calls);
+    }
 }
