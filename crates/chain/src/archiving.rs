@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::{
     archive::{length, set_of},
     chain::Chain,
-    offsite::{Remote, Setup, place::Place, twice},
+    offsite::{Remote, Setup, place::Place},
     shared::Shared,
 };
 
@@ -83,9 +83,7 @@ impl Shared {
         if self.offsite.bound().is_none() {
             return Set::new();
         }
-        let archives = Vec::from_iter(self.offsite.remotes().iter().map(|it| (&**it, it.held())));
-        let keepers = Vec::from_iter(self.offsite.keepers.lock().values().cloned());
-        &twice(&archives, &keepers) & &self.old_heights()
+        &self.offsite.listed_twice() & &self.old_heights()
     }
 
     /// The old blocks that it does not fetch unasked. One archive is enough, since the other places are filled from

@@ -1,15 +1,20 @@
 //! Fetches a block that somebody asks for and the disk lacks, from an archive or a peer, as a cold account is.
 //!
-//! It stays in memory for a while and is not written, so no client can fill the disk.
+//! It stays in memory for a while and is not written, so no client can fill the disk. Nor can one fill the link, since
+//! all of them share one rate.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::ProofError;
-use tokio::time::timeout;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::{
+    demanded::Asker,
     error::{Absent, Fault},
     history::{URGENT, download, link_down_to, shortcut},
     offsite::{Remote, pack},
@@ -22,16 +27,34 @@ use crate::{
 /// The first read of an object takes so much, and one that is no larger than `WHOLE_BYTES` is then read whole.
 const FIRST_BYTES: usize = 64 << 10;
 const WHOLE_BYTES: usize = 4 << 20;
+/// What the check of a certificate counts as.
+const CERTIFICATE_BYTES: usize = 32 << 10;
+/// So many fetches are under way for all clients, and as many for all peers.
+const FETCHES: f64 = 8.0;
+
+/// For a thread of the runtime that may block. `None` if the runtime ends, at which a timer that this thread polled
+/// itself would panic.
+pub(crate) fn wait_for<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> Option<T> {
+    let (done, result) = oneshot::channel();
+    tokio::spawn(async { done.send(work.await).is_ok() });
+    result.blocking_recv().ok()
+}
 
 impl Shared {
     /// A final block that this node believes, from wherever it is. Peers are asked for none beyond the history.
-    pub(crate) async fn demand(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
+    pub(crate) async fn demand(
+        self: &Arc<Self>,
+        height: u64,
+        asker: Asker,
+    ) -> Result<Record, Absent> {
         shortcut::prove(self, height..=height).await;
         let absent = match self.believed_record(height).await {
             Err(absent) if (1..=self.height()).contains(&height) => absent,
             own => return own,
         };
-        let found = self.fetch(height, height >= self.floor()).await;
+        let found = self.fetch(height, height >= self.floor(), asker).await;
         found.ok_or(if self.offsite.sources_of(height).is_empty() {
             absent
         } else {
@@ -39,33 +62,52 @@ impl Shared {
         })
     }
 
-    /// The same for a thread of the runtime that may block.
-    pub(crate) fn demand_blocking(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
-        tokio::runtime::Handle::current().block_on(self.demand(height))
+    /// From memory, or else from an archive or a peer, in the asker's turn.
+    pub(crate) async fn fetch(
+        self: &Arc<Self>,
+        height: u64,
+        asks_peers: bool,
+        asker: Asker,
+    ) -> Option<Record> {
+        let (this, end) = (self.clone(), Instant::now() + DEMAND_PATIENCE);
+        let race = timeout_at(end, async move { this.race(height, asks_peers, asker).await });
+        let cached = self.demanded.cache.lock().records.get(&height).cloned();
+        let found = match cached {
+            None if asker == Asker::Node => race.await.ok()?,
+            None => {
+                let turn = self.demanded.rate.acquire(asker as u8, 1.0 / FETCHES);
+                let turn = timeout_at(end, turn).await.ok()?;
+                // It keeps the turn and pays, or an asker could have blocks fetched for nothing by hanging up.
+                kestrel_work::finished(tokio::spawn(async { (race.await.ok(), turn).0 })).await?
+            }
+            cached => cached,
+        };
+        found.filter(|_| !self.conflict.initialized())
     }
 
     /// From the first source that gives it. Each has a head start on the next.
-    pub(crate) async fn fetch(self: &Arc<Self>, height: u64, asks_peers: bool) -> Option<Record> {
-        let race = async {
-            if let Some(record) = self.demanded.cache.lock().records.get(&height) {
-                return Some(record.clone());
+    async fn race(self: &Arc<Self>, height: u64, asks_peers: bool, asker: Asker) -> Option<Record> {
+        let archives = self.offsite.sources_of(height).into_iter();
+        let (failing, working): (Vec<_>, Vec<_>) = archives.partition(|it| it.is_failing());
+        let read = |remote| from_archive(self, remote, height, asker).boxed();
+        let mut sources = Vec::from_iter(working.into_iter().map(read));
+        sources.extend(asks_peers.then(|| from_peers(self, height, asker).boxed()));
+        sources.extend(failing.into_iter().map(read));
+        let mut calls = FuturesUnordered::new();
+        for source in sources {
+            calls.push(source);
+            if let Ok(Some(Some(record))) = timeout(HEDGE, calls.next()).await {
+                return Some(record);
             }
-            let archives = self.offsite.sources_of(height).into_iter();
-            let (failing, working): (Vec<_>, Vec<_>) = archives.partition(|it| it.is_failing());
-            let read = |remote| from_archive(self, remote, height).boxed();
-            let mut sources = Vec::from_iter(working.into_iter().map(read));
-            sources.extend(asks_peers.then(|| from_peers(self, height).boxed()));
-            sources.extend(failing.into_iter().map(read));
-            let mut calls = FuturesUnordered::new();
-            for source in sources {
-                calls.push(source);
-                if let Ok(Some(Some(record))) = timeout(HEDGE, calls.next()).await {
-                    return Some(record);
-                }
-            }
-            calls.filter_map(std::future::ready).next().await
-        };
-        timeout(DEMAND_PATIENCE, race).await.ok()?.filter(|_| !self.conflict.initialized())
+        }
+        calls.filter_map(std::future::ready).next().await
+    }
+
+    fn charge(&self, asker: Asker, bytes: usize) {
+        if asker != Asker::Node {
+            let cost = (bytes >> 10) as f64 / self.backfill.background().share();
+            self.demanded.rate.charge(asker as u8, cost as u32);
+        }
     }
 
     /// The record in `bytes`, if it has the proven header of `height` or a certificate of the newest set. The fault is
@@ -87,6 +129,7 @@ async fn take(
     shared: &Arc<Shared>,
     (height, bytes): (u64, Bytes),
     neighbours: Vec<(u64, Bytes)>,
+    asker: Asker,
 ) -> Result<Record, Fault> {
     let verify = async |bytes| shared.blocking(move |it| it.verify_record(height, bytes)).await;
     let record = match verify(bytes.clone()).await {
@@ -104,18 +147,26 @@ async fn take(
         // A certificate from before the checkpoint is left out until its set is known.
         let is_final =
             |record: &Record| record.certificate.is_some() || it.lineage().reaches_genesis();
-        others
-            .chain([wanted])
-            .filter(is_final)
-            .for_each(|record| it.demanded.cache.lock().insert(&record));
+        for record in others.chain([wanted]).filter(is_final) {
+            it.charge(asker, record.certificate.as_ref().map_or(0, |_| CERTIFICATE_BYTES));
+            it.demanded.cache.lock().insert(&record);
+        }
     };
     shared.blocking(keep).await;
     Ok(record)
 }
 
-async fn from_archive(shared: &Arc<Shared>, remote: Arc<Remote>, height: u64) -> Option<Record> {
+async fn from_archive(
+    shared: &Arc<Shared>,
+    remote: Arc<Remote>,
+    height: u64,
+    asker: Asker,
+) -> Option<Record> {
     let name = pack::name(shared.genesis.chain_id(), height);
-    let get = async |part| remote.place.get(&name, Some(part)).await.ok();
+    let get = async |part: std::ops::Range<usize>| {
+        shared.charge(asker, part.len());
+        remote.place.get(&name, Some(part)).await.ok()
+    };
     let (mut start, size) = get(0..FIRST_BYTES).await?.unwrap_or_default();
     if (start.len() + 1..=WHOLE_BYTES).contains(&size) {
         start = get(0..size).await?.unwrap_or_default().0;
@@ -128,7 +179,7 @@ async fn from_archive(shared: &Arc<Shared>, remote: Arc<Remote>, height: u64) ->
     }
     let others = pack::around(height).filter(|it| *it != height);
     let others = others.filter_map(|at| Some((at, pack::record_in(&start, at)?))).collect();
-    let taken = take(shared, (height, bytes.unwrap_or_default()), others).await;
+    let taken = take(shared, (height, bytes.unwrap_or_default()), others, asker).await;
     if taken.as_ref().is_err_and(Fault::is_lie) {
         remote.doubt(height..=height);
     }
@@ -136,20 +187,23 @@ async fn from_archive(shared: &Arc<Shared>, remote: Arc<Remote>, height: u64) ->
 }
 
 /// A stream wants the next blocks too, so it asks for as many as would have fitted the last reply.
-async fn from_peers(shared: &Arc<Shared>, height: u64) -> Option<Record> {
+async fn from_peers(shared: &Arc<Shared>, height: u64, asker: Asker) -> Option<Record> {
     let size = shared.demanded.cache.lock().order.back().map_or(BLOCK_BYTES, |it| it.1);
     let more = (BLOCK_BYTES / size).clamp(1, MAX_BLOCKS) as u64 - 1;
     let (mut span, mut liars) =
         (Span { top: shared.height().min(height + more), bottom: height }, Vec::new());
     while liars.len() < MAX_LIES {
         let reply = download(shared, BLOCKS, span, URGENT, &liars).await;
+        let bytes = reply.iter().flat_map(|it| &it.1).map(Bytes::len).sum();
+        shared.charge(asker, FIRST_BYTES.max(bytes));
         let Some((peer, mut reply)) = reply.filter(|it| it.1.len() as u64 > span.top - height)
         else {
             (std::mem::replace(&mut span.top, height) > height).then_some(())?;
             continue;
         };
         let bytes = reply.pop()?;
-        match take(shared, (height, bytes), span.heights().rev().zip(reply).collect()).await {
+        match take(shared, (height, bytes), span.heights().rev().zip(reply).collect(), asker).await
+        {
             Err(lie) if lie.is_lie() => shared.distrust(&peer, &lie),
             Err(_) => {}
             Ok(record) => return Some(record),

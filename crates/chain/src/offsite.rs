@@ -13,20 +13,26 @@ use std::{
     },
 };
 
-use kestrel_gates::copies::{Set, without};
+use kestrel_gates::{
+    CLAIM_LASTS,
+    copies::{Set, without},
+};
 use kestrel_ledger::MeshKey;
 use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use self::place::{Place, Site};
-use crate::archive::{Heights, set_of};
+use crate::{
+    archive::{Heights, set_of},
+    params::LISTING_LASTS,
+};
 
 #[derive(Default)]
 pub(crate) struct Offsite {
     pub(crate) setup: OnceLock<Setup>,
-    /// The last word of each named keeper that keeps every block for good.
-    pub(crate) keepers: Mutex<HashMap<Peer, (MeshKey, Set)>>,
+    /// The last word of each named keeper that keeps every block for good, and when it came.
+    pub(crate) keepers: Mutex<HashMap<Peer, (Instant, MeshKey, Set)>>,
     /// What two places have given back for a wipe, and when the reading began.
     pub(crate) read_back: Mutex<Option<(Instant, Set)>>,
     /// Signalled when a file has been deleted (true), or a round of that has ended.
@@ -53,7 +59,10 @@ pub(crate) struct Remote {
 
 #[derive(Clone, Default)]
 pub(crate) struct Known {
-    pub(crate) is_marked: bool,
+    /// When the mark was written. Nothing that was read before then need still be there.
+    pub(crate) marked: Option<Instant>,
+    /// When the mark was last sought, if it was found.
+    pub(crate) seen: Option<Instant>,
     pub(crate) site: Option<Site>,
     /// The marks of the archives that are on another site, and were looked for here in vain.
     pub(crate) apart_from: BTreeSet<String>,
@@ -92,7 +101,7 @@ impl Remote {
 pub(crate) fn twice(archives: &[(&Remote, Set)], keepers: &[(MeshKey, Set)]) -> Set {
     let knows = |one: &Remote, other: &Remote| one.known.lock().apart_from.contains(&other.mark);
     let mut found = Set::new();
-    for (one, held) in archives.iter().filter(|it| it.0.known.lock().is_marked) {
+    for (one, held) in archives.iter().filter(|it| it.0.known.lock().marked.is_some()) {
         let others = archives.iter().filter(|it| knows(one, it.0) && knows(it.0, one));
         let others = others.map(|it| &it.1).chain(keepers.iter().map(|it| &it.1));
         others.for_each(|other| found.extend(held & other));
@@ -110,6 +119,21 @@ impl Offsite {
 
     pub(crate) fn bound(&self) -> Option<u64> {
         self.setup.get()?.bound
+    }
+
+    /// The keepers whose word still counts.
+    pub(crate) fn keepers(&self) -> HashMap<Peer, (MeshKey, Set)> {
+        let keepers = self.keepers.lock();
+        let recent = keepers.iter().filter(|(_, it)| it.0.elapsed() < CLAIM_LASTS);
+        recent.map(|(peer, it)| (peer.clone(), (it.1, it.2.clone()))).collect()
+    }
+
+    /// The heights that two independent places list. One that has stopped answering may be gone for good.
+    pub(crate) fn listed_twice(&self) -> Set {
+        let answers =
+            |it: &&Arc<Remote>| it.known.lock().seen.is_some_and(|at| at.elapsed() < LISTING_LASTS);
+        let archives = self.remotes().iter().filter(answers).map(|it| (&**it, it.held()));
+        twice(&Vec::from_iter(archives), &Vec::from_iter(self.keepers().into_values()))
     }
 
     /// The archives that may list this block. Those that have not given it come last, since the fault may have passed.
@@ -131,8 +155,9 @@ impl Offsite {
         }
     }
 
-    /// What two places have given back for a wipe that has been awaited `since` then.
+    /// What two places have given back for a wipe that has been awaited `since` then, and still list.
     pub(crate) fn read_back_since(&self, since: Instant) -> Set {
-        self.read_back.lock().clone().filter(|it| it.0 >= since).map(|it| it.1).unwrap_or_default()
+        let read = self.read_back.lock().clone().filter(|it| it.0 >= since);
+        read.map(|it| &it.1 & &self.listed_twice()).unwrap_or_default()
     }
 }

@@ -4,16 +4,20 @@ use std::sync::Arc;
 
 use kestrel_ledger::{FinalProof, MAX_PROOF_HEADERS};
 
-use crate::{error::Absent, history::shortcut, shared::Shared};
+use crate::{demanded::Asker, error::Absent, history::shortcut, shared::Shared};
 
-pub(crate) async fn of(shared: &Arc<Shared>, height: u64) -> Result<FinalProof, Absent> {
-    let (mut headers, mut fetches) = (Vec::new(), true);
+pub(crate) async fn of(
+    shared: &Arc<Shared>,
+    height: u64,
+    mut fetches: bool,
+) -> Result<FinalProof, Absent> {
+    let mut headers = Vec::new();
     for height in (height..=u64::MAX).take(MAX_PROOF_HEADERS) {
         shortcut::prove(shared, height..=height).await;
         let mut found = shared.record_to_prove(height).await;
         if found.is_err() && fetches {
             // One wait in vain is enough, as headers can stand in for the later blocks.
-            found = shared.demand(height).await.or(found);
+            found = shared.demand(height, Asker::Client).await.or(found);
             fetches = found.is_ok();
         }
         match found {

@@ -19,6 +19,8 @@ use tokio::{
 use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
     archive::clip,
+    demand::wait_for,
+    demanded::Asker,
     framing::encode_list,
     params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
@@ -107,7 +109,8 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
 fn read_blocks(shared: &Arc<Shared>, span: Span) -> Vec<Bytes> {
     let archived = |height| {
         shared.offered_from_archives().contains(&height).then_some(())?;
-        let record = tokio::runtime::Handle::current().block_on(shared.fetch(height, false))?;
+        let shared = shared.clone();
+        let record = wait_for(async move { shared.fetch(height, false, Asker::Peer).await })??;
         Some(record.bytes().clone())
     };
     let records =

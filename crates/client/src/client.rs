@@ -17,7 +17,7 @@ use kestrel_ledger::{
 use parking_lot::Mutex;
 use reqwest::{
     Certificate, RequestBuilder, Response, Url,
-    header::{ACCEPT, CONNECTION, CONTENT_TYPE},
+    header::{ACCEPT, CACHE_CONTROL, CONNECTION, CONTENT_TYPE},
     redirect::Policy,
 };
 use serde::de::DeserializeOwned;
@@ -277,7 +277,14 @@ impl Client {
         Block::from_bytes(&bytes).map_err(Error::malformed)
     }
 
-    /// The same with the proof that it is final.
+    /// The same only if it is on the node's own disk, or in its backups.
+    pub async fn held_block(&self, height: u64) -> Result<Block, Error> {
+        let request = self.get(&format!("/v1/blocks/{height}/raw"));
+        let bytes = self.bytes(request.header(CACHE_CONTROL, "only-if-cached")).await?;
+        Block::from_bytes(&bytes).map_err(Error::malformed)
+    }
+
+    /// [`Self::raw_block`] with the proof that it is final.
     pub async fn proven_block(&self, height: u64) -> Result<ProvenBlock, Error> {
         let path = format!("/v1/blocks/{height}/raw?proof=true");
         let bytes = self.past_pruned(|| self.bytes(self.get(&path))).await?;

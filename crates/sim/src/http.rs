@@ -21,7 +21,8 @@ pub async fn request(
 ) -> Option<Response> {
     let socket = Socket::new(from);
     socket.connect(to).ok()?;
-    let kind = "content-type: application/octet-stream";
+    // A block that a node gives must be on its own disk.
+    let kind = "content-type: application/octet-stream\r\ncache-control: only-if-cached";
     let head = format!("{line} HTTP/1.0\r\n{kind}\r\ncontent-length: {}\r\n\r\n", body.len());
     let mut unsent = &[head.as_bytes(), body].concat()[..];
     while !unsent.is_empty() {

@@ -133,7 +133,7 @@ async fn read_back_for_a_wipe(shared: &Arc<Shared>) {
 async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<Set> {
     let working = shared.offsite.remotes().iter().filter(|it| !it.is_failing());
     let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
-    let mut named = shared.offsite.keepers.lock().clone();
+    let (mut named, began) = (shared.offsite.keepers(), Instant::now());
     named.retain(|_, (_, held)| held.overlaps(&heights));
     let archives = Vec::from_iter(working.iter().map(|it| (*it, all.clone())));
     if twice(&archives, &Vec::from_iter(named.values().cloned())).is_empty() {
@@ -164,7 +164,10 @@ async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<Set> {
     }
     // Last, since a name may have come to stand for another place meanwhile.
     let mut looks = join_all(archives.iter().map(|it| tend::look(shared, it.0))).await.into_iter();
-    archives.retain(|_| looks.next().is_some_and(|it| it.is_ok()));
+    archives.retain(|(remote, _)| {
+        let is_there = looks.next().is_some_and(|it| it.is_ok());
+        is_there && remote.known.lock().marked.is_some_and(|at| at < began)
+    });
     Some(twice(&archives, &keepers))
 }
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     archive::{Heights, set_of},
+    demanded::Asker,
     history::shortcut,
     offsite::{Known, Remote, pack, place::Site},
     params::{ARCHIVE_AUDIT, ARCHIVE_LAG, ARCHIVE_ROUND, MAX_REST},
@@ -88,12 +89,18 @@ async fn round(
 
 /// Finds out whether it is still the place that this process has marked, and from which others it is apart.
 pub(super) async fn look(shared: &Shared, remote: &Remote) -> io::Result<()> {
+    let found = seek_marks(shared, remote).await;
+    remote.known.lock().seen = found.is_ok().then(Instant::now);
+    found
+}
+
+async fn seek_marks(shared: &Shared, remote: &Remote) -> io::Result<()> {
     let (place, site) = (&remote.place, remote.place.site().await?);
     let own = shared.offsite.setup.get().and_then(|it| it.own_device);
     // That is also what a folder looks like whose disk is not mounted.
     let system = own.and_then(|_| Some(std::fs::metadata("/").ok()?.dev()));
     let is_own = [own, system].into_iter().flatten().any(|it| site == Site::Device(it));
-    let was_marked = remote.known.lock().is_marked;
+    let was_marked = remote.known.lock().marked.is_some();
     if was_marked && (is_own || !place.has(&remote.mark).await?) {
         *remote.known.lock() = Known::default();
         return Err(io::Error::other("it has been emptied, or is another place now"));
@@ -120,8 +127,8 @@ pub(super) async fn look(shared: &Shared, remote: &Remote) -> io::Result<()> {
             "the archives {place} and {twin} are one place, or on one disk or server, and count once"
         );
     }
-    (known.is_marked, known.site, known.apart_from, known.twin) =
-        (true, Some(site), apart_from, twin);
+    known.marked.get_or_insert_with(Instant::now);
+    (known.site, known.apart_from, known.twin) = (Some(site), apart_from, twin);
     Ok(())
 }
 
@@ -154,7 +161,7 @@ async fn to_write(shared: &Arc<Shared>, remote: &Remote, lag: u64) -> Vec<Height
 
 /// What any archive or keeper is known to hold.
 fn elsewhere(shared: &Shared) -> Set {
-    let kept = Set::from_iter(shared.offsite.keepers.lock().values().flat_map(|it| it.1.clone()));
+    let kept = Set::from_iter(shared.offsite.keepers().into_values().flat_map(|it| it.1));
     &kept | &shared.offsite.remotes().iter().flat_map(|it| it.held()).collect()
 }
 
@@ -192,7 +199,7 @@ pub(super) async fn ensure(
     let lacking =
         |best: &BTreeMap<_, _>| needed.iter().cloned().flatten().rfind(|it| !best.contains_key(it));
     while let Some(height) = lacking(&best).filter(|it| elsewhere(shared).contains(it))
-        && let Ok(record) = shared.demand(height).await
+        && let Ok(record) = shared.demand(height, Asker::Node).await
     {
         best.insert(height, record);
     }

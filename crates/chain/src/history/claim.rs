@@ -164,7 +164,7 @@ async fn call(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Kept> {
     let stays = kept.keeps == u64::MAX && !kept.intent.is_some_and(|it| it.wipes);
     if is_other && stays && shared.copies.keepers.lock().contains(peer) {
         let blocks = kept.blocks.iter().cloned().collect();
-        shared.offsite.keepers.lock().insert(peer.clone(), (kept.key, blocks));
+        shared.offsite.keepers.lock().insert(peer.clone(), (Instant::now(), kept.key, blocks));
     } else {
         shared.offsite.keepers.lock().remove(peer);
     }
@@ -174,7 +174,7 @@ async fn call(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Kept> {
 /// The key of a named keeper, and the blocks that it now says are on its disk for good.
 pub(crate) async fn of_a_keeper(shared: &Shared, peer: &Peer) -> Option<(MeshKey, Set)> {
     call(shared, peer, Request::default()).await?;
-    shared.offsite.keepers.lock().get(peer).cloned()
+    shared.offsite.keepers().remove(peer)
 }
 
 /// `None` if the peer gives no answer, or one in this node's own name.

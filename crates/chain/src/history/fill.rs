@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     archive::{Heights, set_of},
+    demanded::Asker,
     error::Absent,
     params::{HEDGE, LATE_BLOCKS, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
     record::Record,
@@ -83,7 +84,7 @@ pub(crate) async fn fill_from_anywhere(
     let gaps = Set::from_iter(shared.blocking(|it| it.archive.blocks.gaps(kept)).await);
     let archived = || Set::from_iter(shared.offsite.remotes().iter().flat_map(|it| it.held()));
     for height in to_fetch(shared, &gaps & &archived(), mode).into_iter().flatten().rev() {
-        match shared.fetch(height, false).await {
+        match shared.fetch(height, false, Asker::Node).await {
             Some(record) => keep_within_room(shared, vec![record], mode).await?,
             None if !archived().contains(&height) => {}
             None => break,

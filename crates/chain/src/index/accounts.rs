@@ -29,7 +29,7 @@ use self::{
     search::Search,
 };
 use super::missing::newest_missing;
-use crate::{chain::Chain, error::Absent, folders::Subfolder};
+use crate::{chain::Chain, demanded::Asker, error::Absent, folders::Subfolder};
 
 /// Searches at a time, each on a thread.
 const SEARCHES: usize = 4;
@@ -130,7 +130,7 @@ impl AccountIndex {
             let record = match newest_missing(shared, &runs.covered(), window.clone()).await {
                 Some(height) => shared.record(height).await.ok(),
                 None => match archived().filter(|it| window.contains(it)) {
-                    Some(height) => shared.fetch(height, false).await,
+                    Some(height) => shared.fetch(height, false, Asker::Node).await,
                     None => None,
                 },
             };

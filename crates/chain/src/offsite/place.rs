@@ -176,8 +176,18 @@ impl Place {
             };
             let options =
                 GetOptions::new().with_range(part.map(|it| it.start as u64..it.end as u64));
-            let found = match timeout(PATIENCE, bucket.get_opts(&name.into(), options)).await? {
+            let (name, is_part) = (name.into(), options.range.is_some());
+            let found = match timeout(PATIENCE, bucket.get_opts(&name, options)).await? {
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                // A server refuses every part of an empty object.
+                Err(_)
+                    if is_part
+                        && timeout(PATIENCE, bucket.head(&name))
+                            .await?
+                            .is_ok_and(|it| it.size == 0) =>
+                {
+                    return Ok(Some(Default::default()));
+                }
                 found => found.map_err(failure)?,
             };
             let (size, mut body, mut bytes) = (found.meta.size, found.into_stream(), Vec::new());

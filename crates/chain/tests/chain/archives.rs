@@ -197,6 +197,7 @@ async fn nodes_write_ten_times_their_bound_through_outages_and_wrong_objects_and
 
     // Objects change and vanish after every node has deleted their blocks.
     one.client().put(&at(&long, 160), real.into()).await.unwrap();
+    one.client().put(&at(&long, 480), Vec::new().into()).await.unwrap();
     bucket.delete(&at(&long, 2 * FILE)).await.unwrap();
     let blank = long.start(FOLLOWER + 1, via(&[&first]), places(&one, &other), BOUND);
     long.assert_serves(&blank, 1..=1).await;
@@ -207,7 +208,7 @@ async fn nodes_write_ten_times_their_bound_through_outages_and_wrong_objects_and
 
     // It has mended both, so either is enough.
     has_archived(&blank).await;
-    for height in [160, 2 * FILE] {
+    for height in [160, 480, 2 * FILE] {
         let read =
             async |it: &Minio| it.client().get(&at(&long, height)).await.ok()?.bytes().await.ok();
         eventually(async || read(&one).await.is_some() && read(&one).await == read(&other).await)
@@ -311,6 +312,87 @@ async fn a_wipe_counts_on_archives_once_they_are_read_back() {
     let scarce = || node.chain.after_wipe(began.elapsed(), &[]).map(|it| it.scarce_blocks);
     assert!(scarce().is_none_or(|it| it >= long.height() - 1));
     asking(&node, || scarce().is_some_and(|it| it <= 16)).await;
+}
+
+/// Until the node finds its folder away, or back.
+async fn finds_its_archive(node: &Node, works: bool) {
+    asking(node, || node.chain.history_report().archives[0].problem.is_none() == works).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_place_that_has_gone_is_no_copy_of_deleted_blocks() {
+    let (_long, node, keeper, dir) = with_a_keeper(false, Options::default()).await;
+    asking(&node, || files(&node) == [2] && missing(&node) == Some(0)).await;
+    let away = dir.path().with_extension("away");
+    fs::rename(dir.path(), &away).unwrap();
+    finds_its_archive(&node, false).await;
+    let without_the_folder = missing(&node);
+    fs::rename(&away, dir.path()).unwrap();
+    assert_eq!(without_the_folder, Some(2 * FILE - 1));
+    asking(&node, || missing(&node) == Some(0)).await;
+    drop(keeper);
+    asking(&node, || missing(&node) == Some(2 * FILE - 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wipe_counts_on_no_archive_that_has_gone_since_it_was_read_back() {
+    let options = Options { needed_from: Some(1), ..Options::default() };
+    let (long, node, _keeper, dir) = with_a_keeper(false, options).await;
+    has_archived(&node).await;
+    let began = tokio::time::Instant::now();
+    let scarce = || node.chain.after_wipe(began.elapsed(), &[]).map(|it| it.scarce_blocks);
+    asking(&node, || scarce().is_some_and(|it| it <= 16)).await;
+    drop(dir);
+    finds_its_archive(&node, false).await;
+    assert!(scarce() >= Some(long.height() - 1), "{:?}", scarce());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_emptied_while_it_is_read_back_does_not_count() {
+    let (mut long, dir, slow) = (Long::new(), in_memory(), in_memory());
+    let keeper = long.start(0, Options::default(), Vec::new(), 0);
+    let options = Options { needed_from: Some(1), ..Options::default() };
+    let node = long.start(1, options, vec![folder(dir.path()), folder(slow.path())], 1);
+    node.chain.name_keepers(vec![keeper.network.address().clone()]);
+    long.grow(FILE + 100, &[&node, &keeper]).await;
+    has_archived(&node).await;
+    let asked = tokio::time::Instant::now();
+    asking(&node, || asked.elapsed() > Duration::from_secs(2)).await;
+
+    // The slow one holds the reading up at a pipe, and then fails. The other shows its end by its last object.
+    let (pipe, last) = (slow.path().join(long.object(0)), dir.path().join(long.object(FILE - 16)));
+    fs::remove_file(&pipe).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    fs::remove_file(&last).unwrap();
+    node.chain.keep_above(None);
+    asking(&node, || last.exists()).await;
+
+    let (chain, empty) = (long.world.genesis().chain_id().to_string(), in_memory());
+    fs::create_dir_all(empty.path().join(long.object(160))).unwrap();
+    fs::rename(dir.path().join(&chain), dir.path().join("old")).unwrap();
+    fs::rename(empty.path().join(&chain), dir.path().join(&chain)).unwrap();
+    asking(&node, || dir.path().join(&chain).join("marks").exists()).await;
+    let spoilt = slow.path().join(long.object(160));
+    fs::remove_file(&spoilt).and_then(|()| fs::create_dir(&spoilt)).unwrap();
+    let _writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    let freed = tokio::time::Instant::now();
+    let is_stuck = || node.chain.history_report().is_stuck && freed.elapsed().as_secs() >= 5;
+    asking(&node, || is_stuck() || files(&node) == [1]).await;
+    assert_eq!(files(&node), [0, 1], "only the keeper has block 160");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_make_a_node_fetch_only_so_many_bytes_a_second() {
+    let (long, node, keeper, dir) = with_a_keeper(false, Options::default()).await;
+    asking(&node, || files(&node) == [2]).await;
+    drop(keeper);
+    // Each request reads all of this, and leaves nothing in memory.
+    fs::write(dir.path().join(long.object(160)), vec![0; 4 << 20]).unwrap();
+    let began = tokio::time::Instant::now();
+    for _ in 0..20 {
+        assert_eq!(node.chain.block_in_history(165).await, Err(Absent::NotYet));
+    }
+    assert!(began.elapsed() > Duration::from_secs(3), "80 MB in {:?}", began.elapsed());
 }
 
 #[tokio::test(flavor = "multi_thread")]

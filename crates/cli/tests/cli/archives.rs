@@ -28,8 +28,11 @@ fn a_joiner_with_its_fill_off_serves_old_blocks_and_a_stream_and_hung_archives_s
     eventually(|| fleet.height(4) >= 8);
 
     let shell = &fleet.shell;
-    let hash = |node| shell.get(node, "/v1/blocks/1").1["hash"].clone();
-    eventually(|| hash(4).is_string() && hash(4) == hash(0));
+    let hash = shell.get(0, "/v1/blocks/1").1["hash"].as_str().unwrap().to_owned();
+    let has_it =
+        |(code, block): (u16, String)| code == 200 && block.contains(&format!("\"hash\":\"{hash}"));
+    eventually(|| has_it(shell.text_with(4, "GET", "/v1/blocks/1", "")));
+    assert!(!fleet.serves(4, 1), "a block that is not on its disk passes for a copy");
     let path = format!("/v1/payments?addresses={}&from_height=1&to_height=8", "1".repeat(64));
     eventually(|| shell.text(4, "GET", &path).1.matches("id: ").count() == 8);
     eventually(|| shell.read("net/node0.log").contains(&format!("cannot use the archive {url}")));

@@ -99,7 +99,7 @@ async fn history(lab: &Lab, node: Node, deadline: Time) -> Result<()> {
     let finals = lab.facts.read().finals.clone();
     for (height, (digest, _)) in finals.into_iter().rev() {
         let block = loop {
-            match lab.nodes[node].client.raw_block(height).await {
+            match lab.nodes[node].client.held_block(height).await {
                 Ok(block) => break block,
                 Err(error) => ensure!(
                     error.is_retryable() && lab.now() < deadline,

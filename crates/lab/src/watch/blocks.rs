@@ -41,12 +41,12 @@ pub async fn fetch(lab: Arc<Lab>) {
     }
 }
 
-/// Reads every block that is final so far from one node.
+/// Reads every block that is final so far from one node's own disk.
 pub async fn reread(lab: &Lab, node: Node) -> Result<()> {
     for height in 1..=lab.head.load(Relaxed) {
         let deadline = lab.now() + REREAD_PATIENCE_S;
         let hash = loop {
-            match lab.nodes[node].client.raw_block(height).await {
+            match lab.nodes[node].client.held_block(height).await {
                 Ok(block) => break block.digest(),
                 Err(error) => {
                     ensure!(lab.now() < deadline, "node {node} lacks block {height}: {error}");

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use axum::{
     extract::State,
-    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
+    http::{
+        HeaderMap,
+        header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{IntoResponse, Response},
 };
 use kestrel_chain::Absent;
@@ -36,7 +39,7 @@ const HEADER_BYTES: usize = 4096;
 pub(super) struct Budget {
     writers: Arc<Semaphore>,
     /// For blocks that are not on the disk, which may be slow.
-    fetchers: Arc<Semaphore>,
+    pub fetchers: Arc<Semaphore>,
     pub downloads: Downloads,
 }
 
@@ -67,8 +70,9 @@ pub(super) async fn block(
     State(api): State<Api>,
     sender: Sender,
     Path(height): Path<u64>,
+    headers: HeaderMap,
 ) -> Reply<Response> {
-    let body = write(&api, &sender, height, JSON_TRANSFER_BYTES, |block, proof, size| {
+    let body = write(&api, &sender, &headers, height, JSON_TRANSFER_BYTES, |block, proof, size| {
         let mut json = Vec::with_capacity(size);
         serde_json::to_writer(&mut json, &BlockAnswer::new(block, proof)).expect("plain data");
         json
@@ -97,10 +101,12 @@ pub(super) async fn raw_block(
     sender: Sender,
     Path(height): Path<u64>,
     Query(query): Query<RawQuery>,
+    headers: HeaderMap,
 ) -> Reply<Response> {
     let body = write(
         &api,
         &sender,
+        &headers,
         height,
         Transfer::SIZE,
         match query.proof {
@@ -149,6 +155,7 @@ pub(super) async fn headers(
 async fn write(
     api: &Api,
     sender: &Sender,
+    headers: &HeaderMap,
     height: u64,
     transfer_bytes: usize,
     encode: fn(&Block, FinalProof, usize) -> Vec<u8>,
@@ -157,7 +164,12 @@ async fn write(
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
     let chain = &api.node()?.chain;
-    let read = async { Ok((chain.block_in_history(height).await?, chain.proof(height).await?)) };
+    let read = async {
+        if headers.get(CACHE_CONTROL).is_some_and(|it| it == "only-if-cached") {
+            return chain.held_block(height).await;
+        }
+        Ok((chain.block_in_history(height).await?, chain.proof(height).await?))
+    };
     let encode = move |(block, proof): (Arc<Block>, _)| {
         encode(&block, proof, HEADER_BYTES + block.records().len() * transfer_bytes)
     };

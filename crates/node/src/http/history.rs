@@ -185,7 +185,9 @@ impl Api {
         look: impl FnOnce(&Block) -> T + Send + 'static,
     ) -> Reply<T> {
         let (node, _turn) = (self.node()?, sender.acquire(1.0 / READERS as f64).await);
-        let reader = node.history.readers.clone().acquire_owned().await;
+        let is_elsewhere = node.chain.is_elsewhere(height);
+        let readers = if is_elsewhere { &self.0.blocks.fetchers } else { &node.history.readers };
+        let reader = readers.clone().acquire_owned().await;
         let block = node.chain.block_in_history(height).await?;
         Ok(blocking(move || (look(&block), reader).0).await)
     }

@@ -1,6 +1,6 @@
 //! Reads the payments of one address: the runs say where they are, and the archive has their records.
 
-use std::{io, mem::take, ops::RangeInclusive, sync::Arc};
+use std::{cell::OnceCell, io, mem::take, ops::RangeInclusive, sync::Arc, time::Instant};
 
 use kestrel_ledger::{Address, ChainId, Digest, Group, Receipt, Transfer, Wire};
 
@@ -9,7 +9,10 @@ use super::{
     runs::Runs,
     section::intact,
 };
-use crate::{error::Absent, shared::Shared};
+use crate::{
+    demand::wait_for, demanded::Asker, error::Absent, params::DEMAND_PATIENCE, record::Record,
+    shared::Shared,
+};
 
 /// One search looks into so many runs at most, and reads so many records of addresses with an equal hash.
 const MAX_RUNS: usize = 512;
@@ -76,13 +79,16 @@ pub(super) struct Search<'a> {
     receipts: Vec<Receipt>,
     strangers: usize,
     last: Option<Read>,
+    /// When it first needed a whole block.
+    began_to_fetch: OnceCell<Instant>,
     pub damaged: Option<Arc<Run>>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(shared: &'a Arc<Shared>, wanted: Wanted) -> Self {
         let (rest, rows, receipts) = (wanted.positions.clone(), Vec::new(), Vec::new());
-        Self { shared, wanted, rest, rows, receipts, strangers: 0, last: None, damaged: None }
+        let (last, began_to_fetch, damaged) = Default::default();
+        Self { shared, wanted, rest, rows, receipts, strangers: 0, last, began_to_fetch, damaged }
     }
 
     /// It ends before a block that the index or the archive lacks, and fails if that is the first. Blocks on the disk.
@@ -181,6 +187,14 @@ impl<'a> Search<'a> {
         Some(Receipt::new(named, block.records as u16, place, group, hashes.clone()?))
     }
 
+    /// A page may name a thousand blocks that are not on the disk, so it ends early.
+    fn whole_block(&self, height: u64) -> Result<Record, Absent> {
+        let (shared, began) = (self.shared.clone(), self.began_to_fetch.get_or_init(Instant::now));
+        let demand = async move { shared.demand(height, Asker::Client).await };
+        let has_time = began.elapsed() < DEMAND_PATIENCE / 5;
+        has_time.then(|| wait_for(demand)).flatten().unwrap_or(Err(Absent::NotYet))
+    }
+
     /// Reads only the group's own 9 KB if those are sound. Otherwise the archive judges the whole block.
     fn read(&self, run: &Run, height: u64, number: usize) -> io::Result<Result<Read, Absent>> {
         let block = run.outline(height)?;
@@ -196,7 +210,7 @@ impl<'a> Search<'a> {
         };
         let records = match part.and_then(decode).filter(fits) {
             Some(records) => records,
-            None => match self.shared.demand_blocking(height) {
+            None => match self.whole_block(height) {
                 Ok(whole) => {
                     let records = whole.block.records().get(places).map(Vec::from);
                     records.filter(fits).ok_or(io::ErrorKind::InvalidData)?
