@@ -293,6 +293,7 @@ def deaf():
     threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", 21000), Handler).serve_forever, daemon=True).start()
     return "http://127.0.0.1:21000", lies
 
+SPAN = int(os.environ.get("SPAN", 130))
 def payers():
     """Each job is signed, copied to three machines, and then paid, killed, crossed by rivals and cancelled at random."""
     found({it.address: 10**6 for it in KEYS}, flags="--index")
@@ -335,10 +336,10 @@ def payers():
     def worker(index):
         for copy in "01234": key_file(index, f"k{index}/{copy}/my.key")
         for number in range(99):
-            if time.time() - BEGAN < 130: job(index, number)
+            if time.time() - BEGAN < SPAN: job(index, number)
     with ThreadPoolExecutor(14) as pool:
         all = [pool.submit(worker, it) for it in range(14)]
-        time.sleep(90); show("db backup --home net/node0 backup"); [it.result() for it in all]
+        time.sleep(SPAN - 40); show("db backup --home net/node0 backup"); [it.result() for it in all]
     (chain := Replay()).go(); tally = collections.Counter()
     for index, number, kind, to, log, _ in jobs:
         got = [m.account(chain.state.get(m.H(it)))[0] for it in to]
@@ -361,7 +362,7 @@ def payers():
         got, before = ([m.account(it.state.get(m.H(a)))[0] for a in to] for it in (after, chain))
         codes = [it[0] for it in ends[index, number]]; tally[tuple(codes)] += 1
         check(max(got) <= 5 and (0 not in codes or min(got)) and (5 not in codes or not min(got)) and all_(a <= b for a, b in zip(got, before)), "after the refounding", index, number, kind, codes, got, before)
-        if 1 in codes: say(index, number, kind, codes, ends[index, number][codes.index(1)][2][-200:])
+        if 1 in codes: check(False, index, number, kind, codes, ends[index, number][codes.index(1)][2][-200:])
     say(dict(tally))
 
 def users():

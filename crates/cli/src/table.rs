@@ -63,6 +63,10 @@ impl Cells<'_> {
             row.width() <= *width,
             "it has more fields than the header: put its `{name}` in quotation marks"
         );
+        ensure!(
+            !row.is_unended || place + 1 < row.width(),
+            "the file may be cut short within its last `{name}`: if it is whole, end it with a line break"
+        );
         Ok(row.cell(place))
     }
 }

@@ -4,7 +4,7 @@
 use std::{
     collections::VecDeque,
     io::{self, Chain, Read},
-    mem, str,
+    str,
 };
 
 use anyhow::{Context, Result};
@@ -20,6 +20,8 @@ pub struct Row {
     pub fields: ByteRecord,
     /// As it was written, without its last line end.
     pub text: Vec<u8>,
+    /// Whether the text ends in it, with no line end. Its last field may then be cut short.
+    pub is_unended: bool,
 }
 
 impl Row {
@@ -56,7 +58,8 @@ pub struct Rows<R> {
 
 impl<R: Read> Rows<R> {
     pub fn new(text: R, delimiter: u8) -> Self {
-        let tap = Tap { text: text.chain(&b"\n\n"[..]), unclaimed: VecDeque::new(), previous: 0 };
+        let tap =
+            Tap { text: text.chain(&b"\n\n"[..]), unclaimed: VecDeque::new(), previous: [0; 3] };
         let mut builder = ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
         Self { parser: builder.from_reader(tap), row: Row { delimiter, ..Row::default() } }
@@ -76,6 +79,10 @@ impl<R: Read> Rows<R> {
                 .extend(parser.get_mut().unclaimed.drain(..length).skip_while(|it| *it == b'\n'));
             row.line = line + (length - row.text.len()) as u64;
             row.text.pop();
+            // Only the second of the two line ends that are put after the text is left.
+            let Tap { text, unclaimed, previous } = parser.get_ref();
+            row.is_unended =
+                text.get_ref().1.is_empty() && unclaimed.len() == 1 && previous[0] != b'\r';
             if !row.fields.as_slice().trim_ascii().is_empty() {
                 return Ok(Some(row));
             }
@@ -87,7 +94,8 @@ impl<R: Read> Rows<R> {
 struct Tap<R> {
     text: R,
     unclaimed: VecDeque<u8>,
-    previous: u8,
+    /// The last bytes that were read.
+    previous: [u8; 3],
 }
 
 impl<R: Read> Read for Tap<R> {
@@ -100,7 +108,8 @@ impl<R: Read> Read for Tap<R> {
         let (read, mut kept) = (self.text.read(buffer)?, 0);
         for place in 0..read {
             let byte = buffer[place];
-            if [mem::replace(&mut self.previous, byte), byte] != *b"\r\n" {
+            self.previous = [self.previous[1], self.previous[2], byte];
+            if !self.previous.ends_with(b"\r\n") {
                 buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
                 kept += 1;
             }

@@ -145,6 +145,13 @@ fn a_payroll_with_a_doubtful_reference_or_split_pays_nobody() {
         write_payroll(&wallet, "split,reference", rows);
         wallet.shell.fails(PAYROLL, why);
     }
+    let cut = format!("address,amount,reference\n{FRIEND},1,INV-1");
+    wallet.shell.write("pay.csv", &cut);
+    wallet.shell.fails(&format!("{PAYROLL} --total 1"), "may be cut short");
+    for end in ["\n", "\r", "\r\n"] {
+        wallet.shell.write("pay.csv", cut.replace(",1,", &format!(",{},", FUNDS + 1)) + end);
+        wallet.shell.fails(&format!("{PAYROLL} --total {}", FUNDS + 1), "holds only");
+    }
     write_payroll(&wallet, "reference", &[(1, "=1+1"), (2, "'007"), (3, "")]);
     let results = wallet.shell.ok(PAYROLL);
     assert_eq!(
@@ -236,8 +243,12 @@ fn a_bundle_that_the_old_chain_has_lost_is_made_once_on_the_new_with_its_terms()
     wallet.shell.write("copy", wallet.shell.read("order"));
     wallet.refound(1);
     wallet.switch();
+    // It has the same nonce and salt there, and must not take the old block for its own.
+    leave_open(&wallet, &line);
+    assert!(wallet.shell.json("order").get("paid_at").is_none());
     wallet.shell.ok(&line);
     wallet.shell.ok(&line.replace("order", "copy --record other"));
+    wallet.shell.ok(&line);
     assert_eq!(references(&wallet), ["a", "b"]);
 }
 

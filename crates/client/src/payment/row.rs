@@ -139,9 +139,10 @@ impl Row {
 
     /// Takes what another copy has proven, and says whether that was new.
     pub(super) fn learn(&mut self, other: &Self) -> bool {
+        // A bundle's successor on a later chain may differ only in its seal.
         let is_news = self.outcome().is_none()
             && other.outcome().is_some()
-            && self.transfer == other.transfer;
+            && self.records() == other.records();
         if is_news {
             (self.paid_at, self.lost, self.ended) = (other.paid_at, other.lost, other.ended);
         }
