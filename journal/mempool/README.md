@@ -23,6 +23,7 @@
 - [Bug: backlogs that were only claimed held a leader's credit](bug-claimed-backlogs-held-the-credit.md). While a draft runs dry, a peer also gets credit for the part of the block that it has really supplied.
 - [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
 - [Paying an empty account under protocol 1 needed the fee in hand](bug-empty-account-needed-the-fee.md). A valid payment was parked if its sender did not hold an account fee that it would not be charged, against P23.
+- [Idle nodes called their mempools full, to a client that sent final transfers again](bug-final-batches-refused-as-full.md). A batch that is mostly final counts as junk, and beyond 1,024 such transfers a block its address gets `mempool_full`.
 - [A peer could have its signatures checked without end](bug-forged-batches-checked-for-free.md). Signatures that a peer makes a node check in vain now count against the allowance for junk, and beyond that the peer is refused until the next final block.
 - [Junk from hundreds of addresses, or from a client's own, delays it](bug-junk-from-many-addresses.md). Open, against P42.
 - [One stranger's junk kept the room for adoption tiny for every peer](bug-junk-shrank-every-peers-room.md). For one fee an hour, a stranger could hold a follower that depends on a node to 64 transfers in each pass.

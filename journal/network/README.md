@@ -16,7 +16,7 @@
 - [Urgent data gets parity where packets are lost](parity.md). Under QUIC, a sender adds Reed-Solomon parity to its datagrams on a path that loses over 0.3% of them by itself.
 - [Paying for the disk](paying-for-the-disk.md). A caller that is not a validator is charged for the time that the disk takes to read its paths.
 - [Paying for work as it is done](paying-for-work.md). A request for state is charged step by step, on the thread that does the work.
-- [A private network: TLS with the nodes' own keys, and a list](private-network.md). A node whose config has `admitted` dials with TLS 1.3, and deals only with the validators of its newest set and the keys on that list.
+- [A private network: TLS with the nodes' own keys, and a list](private-network.md). A node whose config has `admitted` dials with TLS 1.3, and deals only with the validators of its newest set and the last epoch's, and the keys on that list.
 - [A flood of queries costs packets](query-floods.md). Queries for accounts can also go over HTTP/2, and the API lets only 128 new connections wait.
 - [Connections between validators begin on TCP, and move to QUIC](quic.md). Both ports dial by TCP, and then carry their bytes by QUIC with a window of our own; only the fill stays on TCP where that is as fast.
 - [Sockets for state traffic](state-sockets.md). State travels over plain HTTP/2, apart from the validators' own connections.

@@ -6,6 +6,7 @@
 
 - [Where a full node's time goes at the peak](a-full-node-at-the-peak.md). Behind a backlog a leader keeps three batches being read, and takes none after its deadline.
 - [The redesign against `385e602`](against-385e602.md). At the real size, payments during a join are final in 0.95 s at the median, where they took 1.4 to 2.7 s.
+- [Attacking protocol 3](attacking-protocol-3.md). An independent tester (a model) found no fault in the protocol's bytes or in the node, and seven in the command and the Rust client.
 - [Skipped blocks and flat paths, attacked](attacking-skips-and-flat-paths.md). No node gave a wrong answer or voted for a wrong root.
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
@@ -35,6 +36,7 @@
 - [The real size after streaming, credit and the faster state layer](real-size-after-streaming.md). Votes of full validators take a third of the time and their heaps are a quarter smaller, but payments are final no sooner, and the peak is carried by half.
 - [The results, the costs of fixes and the limits at `07caa5fc`](results-and-costs-at-07caa5fc.md). A summary of all headline runs up to that commit, and of what the fixes for the audit cost.
 - [Two questions for separate machines](separate-machines.md). We borrow many machines only for two questions that one machine cannot answer.
+- [Shared reads and the new joiner on 22 machines](shared-reads-on-22-machines.md). Written before the runs.
 - [2,000 new seeds of the simulator, and what it cannot see](simulated-seeds.md). Outcome.
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
 - [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.
