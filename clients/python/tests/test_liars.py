@@ -196,6 +196,24 @@ async def test_nothing_is_final_without_a_poll_or_on_another_chain(network):
             await client.block(1)
 
 
+async def test_calls_do_not_queue_for_polls_that_fail(network):
+    calls, polls, all_ask = 8, [], asyncio.Event()
+
+    async def refuse(*_):
+        # After the poll that they have shared, none is answered until each call has asked.
+        polls.append(None)
+        if len(polls) == calls:
+            all_ask.set()
+        await (all_ask.wait() if len(polls) > 1 else asyncio.sleep(0.5))
+        return web.Response(status=400)
+
+    async with network.client(network.urls[4]) as client:
+        await client.block(1)
+    async with proxy(network, "/poll", refuse) as url, network.client(url) as client:
+        asking = asyncio.gather(*(client.block(1) for _ in range(calls)), return_exceptions=True)
+        assert [it.code for it in await asyncio.wait_for(asking, 30)] == ["unpolled"] * calls
+
+
 async def test_a_set_is_believed_only_for_the_trusting_period(network, monkeypatch):
     async with network.client() as client:
         block = await client.block(2)

@@ -10,6 +10,8 @@ from conftest import ROOT
 from kestrel_client import (
     AccountKey,
     Anchor,
+    ApiError,
+    Client,
     InputError,
     Part,
     Payment,
@@ -257,6 +259,21 @@ def test_a_receipt_checks_offline_and_no_bit_of_its_record_or_place_can_change()
         # Another place of the same page is a true receipt too.
         with suppress(VerificationError):
             assert verify_receipt(trust, flipped + file[199:]).payment.place == 1
+
+
+async def test_the_genesis_shows_that_a_receipts_block_is_lost(monkeypatch):
+    async def gone(*_):
+        raise ApiError("gone", "", False)
+
+    monkeypatch.setattr("kestrel_client.nodes.Node.request", gone)
+    later = LEDGER["genesis_that_continues"]
+    async with Client("http://node.invalid", later) as client:
+        for it in later["continues"]["ancestors"]:
+            for above, error, code in (1, InputError, "lost"), (0, ApiError, "gone"):
+                start = H(it["chain_id"]) + uint(8, it["height"] + above)
+                with pytest.raises(error) as caught:
+                    await client.renew(start + H(PAYING["receipt"]["file"])[40:])
+                assert caught.value.code == code
 
 
 def test_a_page_of_a_real_node_is_complete_only_with_every_row():

@@ -6,7 +6,7 @@ export class InputError extends RangeError {
 
   constructor(
     message: string,
-    /** `insufficient_funds`, `bad_signature`, `earlier_chain`, `before_checkpoint`, `expired`, `bad_resume`, `before_bundles`, `too_late`, `uncancellable`, or else `invalid`. */
+    /** `insufficient_funds`, `bad_signature`, `earlier_chain`, `before_checkpoint`, `expired`, `bad_resume`, `before_bundles`, `too_late`, `uncancellable`, `lost`, or else `invalid`. */
     readonly code = "invalid",
   ) {
     super(message);

@@ -339,6 +339,9 @@ export class Reading {
   /** Proves a receipt under today's validators and chain, unless its block was lost. */
   async renew(file: Uint8Array, options: CallOptions = {}): Promise<ProvenReceipt> {
     const { claim } = given("not a receipt", () => readFile(file));
+    const end = this.trust.genesis.continues?.ancestors.find((it) => it.chain_id === claim.chainId);
+    if (end && claim.height > end.height)
+      throw new InputError(`its chain counts only up to block ${end.height}`, "lost");
     const path = `/v1/blocks/${claim.height}/leaf?chain=${claim.chainId}`;
     return this.#prove(options, async (node, signal) => [claim, await node.json(path, signal)]);
   }

@@ -19,6 +19,7 @@ import { expectSignatures } from "../src/curve.js";
 import { feesOf } from "../src/genesis.js";
 import {
   AccountKey,
+  Client,
   type FinalPayment,
   loadProposal,
   makePolicy,
@@ -196,6 +197,20 @@ test("a receipt checks offline, and no byte of its record or its block can chang
   for (let at = 0; at < 199; at++) {
     const changed = file.map((byte, place) => (place === at ? byte ^ 4 : byte));
     assert.throws(() => verifyReceipt(trust, changed), VerificationError);
+  }
+});
+
+test("the genesis shows that a receipt's block is lost", async () => {
+  const file = new URL("../../../../docs/ledger-vectors.json", import.meta.url);
+  const genesis = JSON.parse(readFileSync(file, "utf8")).genesis_that_continues;
+  const fetch = async () =>
+    Response.json({ code: "not_found", message: "", retryable: false }, { status: 404 });
+  const client = new Client({ url: "http://node.invalid", genesis, fetch });
+  for (const { chain_id, height } of genesis.continues.ancestors) {
+    const rest = fromHex(paying.receipt.file).subarray(40);
+    const renew = (at: number) => client.renew(join(fromHex(chain_id), uint(8, at), rest));
+    await assert.rejects(renew(height + 1), { name: "InputError", code: "lost" });
+    await assert.rejects(renew(height), { code: "not_found" });
   }
 });
 

@@ -177,6 +177,9 @@ class Reading:
         """Proves a receipt under today's validators and chain, unless its block was lost."""
         with given("not a receipt"):
             claim = read_file(file)[0]
+        for it in self._trust.ancestors:
+            is_lost = it["chain_id"] == claim.chain.hex() and claim.height > it["height"]
+            require(not is_lost, f"its chain counts only up to block {it['height']}", "lost")
         path = f"/v1/blocks/{claim.height}/leaf?chain={claim.chain.hex()}"
 
         async def fetch(node: Node) -> tuple[Claim, Json]:

@@ -58,7 +58,8 @@ class Verifier:
         # The last few, since the payments of many senders end in the same ones.
         self._blocks: dict[tuple[Node, int], Block] = {}
         self._polled: Drawn | None = None
-        self._polling = asyncio.Lock()
+        # Set when the poll that calls are sharing is over.
+        self._polling: asyncio.Event | None = None
 
     async def sync(self, node: Node) -> None:
         """Takes all the changes of the validator set that a node has."""
@@ -254,12 +255,15 @@ class Verifier:
         certificates, but the old chain passes no poll.
         """
         # Calls share a poll. They do not queue for those that fail.
-        if not self._is_polled and self._polling.locked():
-            async with self._polling:
-                pass
-        if not self._is_polled and not self._polling.locked():
-            async with self._polling:
+        if not self._is_polled and self._polling:
+            await self._polling.wait()
+        if not self._is_polled and not self._polling:
+            over = self._polling = asyncio.Event()
+            try:
                 await self.poll()
+            finally:
+                self._polling = None
+                over.set()
         while not self._is_polled:
             await self.poll()
 
