@@ -116,3 +116,18 @@ async fn validators_work_together_while_only_some_are_private() {
         assert_eq!(call(&nodes[from], nodes[to].address(), ECHO, SECRET).await, Ok(()));
     }
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[tokio::test]
+#[should_panic(expected = "a stranger is answered")]
+async fn what_a_private_node_tells_a_validator_that_is_not_private_reaches_no_stranger() {
+    let nodes = [node(0, Some(&[])), node(1, None)];
+    let set = Vec::from_iter((0..).map(key).zip(nodes.iter().map(|it| it.address().clone())));
+    for (index, node) in (0..).zip(&nodes) {
+        node.set_keys(&PrivateKey::from_seed(index), set.clone());
+        node.set_validators(set.iter().map(|it| it.1.clone()));
+    }
+    let is_told = call(&nodes[1], nodes[0].address(), ECHO, SECRET).await.is_ok();
+    let tells = call(&node(2, None), nodes[1].address(), ECHO, SECRET).await.is_ok();
+    assert!(!(is_told && tells), "a stranger is answered");
+}
