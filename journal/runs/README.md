@@ -12,6 +12,7 @@
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
 - [Attacking the log of paths](attacking-the-log-of-paths.md). An opening writes down which logged paths it overrules, and a frame says whether its writer saw the log.
+- [Attacking the private network, guarded keys and large sets](attacking-the-private-network.md). An independent tester (a model) ran real processes of `d9858f5d`, each in its own network namespace, beside clients whose answers were checked against a replay of the blocks.
 - [Attacking the size of blocks, resting and the mempool](attacking-the-size-of-blocks.md). An independent tester (a model) found that the steps grew back too slowly after an outage, and that late leaders could keep blocks small for good.
 - [A validator under attack, up to `385e602`](attacks.md). Under every flood of its three ports that we tried, a validator on one core cast each vote on time.
 - [The benchmarks as they stood at `6fd42fcf`](benchmarks-at-6fd42fcf.md). This was the page of benchmarks before the redesign had run on separate machines.
