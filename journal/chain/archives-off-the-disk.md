@@ -70,8 +70,8 @@ The first two were found by reading.
 ## What is left
 
 - Headers stay on every node, 10 GB a year, and come only from peers and backups. A joiner needs those above a retired set's block before it serves that. If all nodes lose them, nothing reads them from the archive yet, and `db restore` cannot read one.
-- `/health/ready` takes two listings for two copies, also the last listing of an archive that has since failed. Only deleting and `safe-to-wipe` read back.
+- `/health/ready` takes two listings for two copies, [while those places answer](../runs/attacking-the-archives.md). Only deleting and `safe-to-wipe` read back.
 - Every node reads every block back. With 300 nodes and paid egress that is dear, and a few keepers beside one's own servers are cheaper.
 - Each start leaves an empty object in `marks/`, and a kill while writing to a folder leaves a `.draft`. Both can be deleted, though a running node whose mark goes lists the archive again.
-- A start on a full disk waits for the first file to go, but no run has filled a disk beside archives. If every validator's disk is full and its store cannot open, all blocks count as needed.
+- A start on a full disk waits for the first file to go, but [in vain if its peers have gone on](../runs/attacking-the-archives.md#a-full-disk-stays-full). If every validator's disk is full and its store cannot open, all blocks count as needed.
 - Nothing ran against Amazon's S3, over TLS, on NFS, or at the real size.

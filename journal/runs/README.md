@@ -8,6 +8,7 @@
 - [The redesign against `385e602`](against-385e602.md). At the real size, payments during a join are final in 0.95 s at the median, where they took 1.4 to 2.7 s.
 - [Attacking protocol 3](attacking-protocol-3.md). An independent tester (a model) found no fault in the protocol's bytes or in the node, and seven in the command and the Rust client.
 - [Skipped blocks and flat paths, attacked](attacking-skips-and-flat-paths.md). No node gave a wrong answer or voted for a wrong root.
+- [Attacking the archives, and the store's direct writes](attacking-the-archives.md). An independent tester (a model) found that the gates counted archives which were dead.
 - [Attacking the Python and TypeScript clients](attacking-the-clients.md). An independent tester (a model) found no forged answer and no double payment in either client, but an old balance and five smaller faults.
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
