@@ -40,7 +40,7 @@
 - [The real size after streaming, credit and the faster state layer](real-size-after-streaming.md). Votes of full validators take a third of the time and their heaps are a quarter smaller, but payments are final no sooner, and the peak is carried by half.
 - [The results, the costs of fixes and the limits at `07caa5fc`](results-and-costs-at-07caa5fc.md). A summary of all headline runs up to that commit, and of what the fixes for the audit cost.
 - [Two questions for separate machines](separate-machines.md). We borrow many machines only for two questions that one machine cannot answer.
-- [Shared reads and the new joiner on 22 machines](shared-reads-on-22-machines.md). Written before the runs.
+- [Shared reads and the new joiner on 22 machines](shared-reads-on-22-machines.md). The runs at 15,000 a second are ready for 300 machines, with large packets.
 - [2,000 new seeds of the simulator, and what it cannot see](simulated-seeds.md). Outcome.
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
 - [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.

@@ -4,7 +4,7 @@
 - **Main figure.** At `e7d7796b` the last of 99 joiners among 300 was on duty after 40 s, where the hardware needs 1.2. Payments took 16 s before the join, and the backlog never drained.
   The average machine was a third idle. The chain waited for a few starved ones, and for leaders that ran out of time.
   Among 22, `11646296` took 15 s where that build took 4.4, on slower and more starved machines. It carried 23,000 transfers a second there. [In turn on one set of machines](#both-builds-on-one-set), it took 3.2 s and that build 4.9.
-- **Status.** Current.
+- **Status.** Current. [The newest tables among 22](shared-reads-on-22-machines.md) are in an entry of their own.
 
 ## The question
 
@@ -222,20 +222,21 @@ A joiner's mean 3.0 s now go to waiting for a block's pieces (39%), its parent (
 
 ## How to run it again
 
-[`scenarios/machines/`](../../scenarios/machines/machine.py) has the scripts, and each one's head says how to call it. Pack before you rent anything. To add a block limit, set `STATE` for `pack.sh`.
+[`scenarios/machines/`](../../scenarios/machines/machine.py) has the scripts, and each one's head says how to call it. Pack before you rent anything.
 
 | Step | Among 22 | Among 300 |
 |---|--:|--:|
 | 1. Start four machines of eight cores: the lab's at site j, and one each at a, b and c. Run `seed`. Set the round trips, in ms: j-a 50, j-b 100, j-c 150, a-b 50, a-c 100, b-c 150 | 120 to 150 s for the state | the same. See "the first state took" in `steps.log` before you go on |
 | 2. Add the validators, of four cores, at a, b, c and j in that order | 5, 5, 5, 7; 40 s | 67, 67, 67, 99; 4 minutes |
 | 3. Run `prepare` on all. It may be repeated. Only then cap the validators at 1 Gbit/s, since the state is 4 GB | up to 160 s | up to 195 s |
-| 4. Run `go T` on all. None may say `LATE`. It returns 190 to 250 s after T | T is 30 s ahead | 45 s ahead |
+| 4. Run `go T` on all. None may say `LATE`. Then `wait` on the lab's returns 190 to 280 s after T | T is 15 s ahead | 45 s ahead |
 | 5. Kill the programs, run `collect`, and copy the results home. The validators' machines can now go | | |
-| 6. On the lab's, run `part 0` and copy it, and so on. Compare the parts' SHA-256 with the one that it prints | 1 part, or 2 at twice the load | 2 parts |
+| 6. On the lab's, run `part 0` and copy it, and so on. Compare the parts' SHA-256 with the one that it prints | 1 part, or 2 at the peak | 2 parts |
 | 7. At home, run `gather.sh` and `cargo xtask check`. Keep `table.md` and `machines.csv` here | | |
 | In all | 8 minutes, 15 core-hours | 16 minutes, 272 core-hours |
 
 Among 300, adding the machines cost 86 core-hours, spreading the state 66, the run 100 and collecting 18. `perfN.txt` is a flat profile of the 16 s from the join.
 
-**A second run on the same machines takes 5 minutes and 9 core-hours,** and is the only fair way to compare two builds: a set's processors are a matter of chance.
-Before the first `go`, link the state into a second work folder (`cp -al first`), and create the empty file `whole` there. Afterwards delete the first run's `net` and results, and go on from step 3 with the second pack.
+**A second run on the same machines takes under 5 minutes and 8 core-hours,** and is the only fair way to compare two builds: a set's processors are a matter of chance.
+Go on from step 3 with the second pack, which takes 20 s, or 40 with `--data`. The first record's parts can be copied while the second run warms up. The three machines that made the state can go after step 3.
+With an MTU of 1,500, run `seed` on every machine in place of spreading the state. That took 130 to 295 s on four cores.
