@@ -12,7 +12,7 @@ delays and bandwidth yourself. Copy the folder that pack.sh fills to all, and ru
     prepare    on all, once the validators' machines are up: up to 200 s
     go T       on all, with a Unix time at least 15 s ahead
     resume T   on those that have lost power. The plan's power cut only stops the node: cut the
-               power within seconds, and give these machines --data, a folder on the disk that is cut
+               power within seconds, and give them --data, a folder on the disk that is cut
     wait       on the lab's: returns when the run is over
     collect    on all, after ending their programs: logs, samples and profiles go to --results
     part N     on the lab's: 60 MiB of the record replace all in --results
