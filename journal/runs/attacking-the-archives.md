@@ -27,6 +27,8 @@ A first idea was to doubt an object after any failed read. It was dropped unbuil
 
 - 14 kills among deleting validators, while one folder was unmounted and then came back empty: nothing was deleted meanwhile, and the new folder was filled.
 - Bits flipped in four objects. A blank follower, a follower without archives and a validator gave every block unchanged.
+- With the fixes and real files, all four validators deleted their first one. A blank follower then gave 1,138 blocks unchanged, and mended an emptied object.
+  A follower of `728ee5cb` was set up wrongly, on a chain of protocol 3, so that release has still not fetched from bounded peers.
 - A backup of a bounded node, and a restore from it.
 - A validator behind 50 Mbit/s whose link those clients filled voted for every block, before the limit and with it. Lateness was not measured.
 
@@ -52,6 +54,6 @@ These ran in the lab, on a million accounts, with new, cold and ground receivers
 |---|---|---|
 | `faults/direct-writes.toml` with 64 MB, and with 32 MB and both fees | 123,608 and 21,201 | The lab passed both, and the checker the second. In the first it found `duty` broken twice, by a joiner that waited for cores |
 | Eight power cuts, and eight full disks with a kill, while nodes merged | 267,983 | The lab and the checker passed it |
-| Homes of `728ee5cb`, one in mid-fill, upgraded, one rolled back and upgraded again, then protocol 3 and a power cut of all | 610,683 | The lab passed it. After the cut the chain waited until three disks were vouched for, as KI50 says. A first try was ended at that halt |
+| Homes of `728ee5cb`, one in mid-fill, upgraded, one rolled back and upgraded again, then protocol 3 and a power cut of all | 610,683 | The lab passed it. After the cut the chain waited until three disks were vouched for, as KI50 says. The checker, which knew nothing of the vouching, found `duty` and `true-margin` broken, and no loss or wrong answer. A first try was ended at that halt |
 
 The lab's power cut undoes no overwrite or truncation, so a torn direct write was not tried.
