@@ -2,12 +2,13 @@
 
 - **Decision.** Keep the new joiner and no holding of blocks, although a joiner at the peak now casts a few late votes, since the chain carries a quarter more.
 - **Main figure.** Offered 50,000 transfers a second, six cores carry 47,800 where `728ee5cb` carries 38,300 (medians of three). The joiner was on duty in 2.5 and 2.6 s, and in the third run never.
+  [At `69ff37e8`](#with-shared-reads-and-protocol-3) they carry all 50,000, and duty took 2.5, 23.3 and 2.3 s.
 - **Status.** Current. `peak.toml` and `join-after-a-halt.toml` still fail, and `slow-joiner.toml` passes.
 
 ## Conditions
 
 Four validators with 1.5 billion computed accounts ran on an otherwise idle virtual machine of 32 cores, with the scenarios of `scenarios/targets/`. Each section below had a new machine, and one seed.
-The last had no AVX-512, and we did not record that for the others. **`peak.toml` was shortened:** the load rises from height 25, the window `peak` has 50 s and `needed` 12. So a few late votes weigh more than in the full scenario.
+The last two had no AVX-512, and we did not record that for the others. **`peak.toml` was shortened:** the load rises from height 25, the window `peak` has 50 s and `needed` 12. So a few late votes weigh more than in the full scenario.
 
 ## The 24 s did not come back
 
@@ -48,7 +49,37 @@ The new build's runs drained sooner and may have ended before the epoch did, so 
 
 Not run: ten new seeds, `lossy`, `fast-fill`, `surge`, the halt of 60 s against a run with no joiner, and the peak without the rule for a block's size.
 
-## What stands in the way
+## With shared reads and protocol 3
+
+`69ff37e8` also has signatures in four lanes, requests for paths shared by pace, and [the next leader fed earlier](../consensus/feeding-the-next-leader.md). It ran in turn with `728ee5cb`, with a new seed and one lab for both.
+Every node was built with the filler. The lab's clients now ask before they send again, so the figures cannot be held against those above. Each build ran its own newest protocol.
+
+| The peak, three runs each | `728ee5cb` | `69ff37e8` | Limit |
+|---|---|---|--:|
+| Carried a second, in thousands | **35.6, 38.0, 37.3** | 49.9, 49.9, 50.8 | 49 |
+| A payment at p50, s | 13.9, 10.9, 12.0 | 1.4, 1.4, 1.5 | |
+| At p99 | **29, 26, 29** | 2.7, 2.4, 2.6 | 4 |
+| Carried with one node killed | **32.9, 35.1, 34.5** | **33.7, 40.5, 37.4** | 47.5 |
+| A payment then at p99, s | 33, 28, 31 | 7.7, 6.0, 5.5 | |
+| Duty, s | **3.6, 23.8,** 2.3 | 2.5, **23.3,** 2.3 | 3 |
+| The joiner's late or missing votes from its third second on | 3 of 88, 2 of 84, 1 of 86 | 6 of 64, 1 of 63, 2 of 62 | |
+| Its fill, MB a second | 58, 67, 68 | 48, 50, 48 | 20 |
+| Its CPU time a transfer with the fill, µs | 123, 96, 100 | 66, 63, 61 | |
+| A full node's, without the filler | not reported | 64 to 80 | |
+| The joiner's heap; a full node's, GB | 4.5 to 4.8; 8.3 to 9.4 | 3.0 to 3.2; 9.1 to 9.3 | |
+| The largest gap, s | 4.1, 3.9, 4.0 | 1.8, 1.7, 1.4 | 5 |
+
+**All six runs failed the scenario.** The new build carries the peak, but not with the joiner's vote needed. Its 23.3 s are one vote of 1,167 ms at 22 s, of which 745 were for paths. All nine of its late votes spent longest on paths.
+
+| One run each, `69ff37e8` | Duty, s | Result |
+|---|--:|---|
+| `join-after-a-halt`, with a last window of 10 s | **11.7** | **36,900** drained a second, of 52,000. Two votes of 1.7 and 1.5 s at 9 and 10 s, for paths. Afterwards payments took 0.93 and 1.51 s, and full nodes 79 to 94 µs |
+| `fast-fill` | 2.0 | **Complete after 128 s,** of 75, at 420 MB a second. `11ea8831` took 112 s on another machine. Payments took 0.88 and 1.44 s |
+
+That drain is far below the 52,400 of a run with 187 million accounts. The joiner's first twelve large blocks held 14,000 to 42,000. We did not trace the difference.
+Not run: `real`, `slow-joiner`, `peak-on-four-cores`, `lossy`, and `surge` since full blocks come early again.
+
+## What stood in the way at `bdf3111e`
 
 - **Every late vote of the new joiner spent longest waiting for paths:** 500 to 710 ms of 1,015 to 1,190. Its usual vote at the peak takes 300 to 660 ms, so it has little slack.
   We suspect that the nearest server gets nearly all requests, which is not measured. Spreading them, and asking another peer early, comes first.
