@@ -1,6 +1,6 @@
 //! What the command reads from its user. It is no library, so its files are compiled here again.
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../crates/cli/src/send"]
 mod send {
     pub mod files;
