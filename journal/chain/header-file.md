@@ -7,8 +7,8 @@ It costs 318 bytes a block, or 10 GB a year. `385e602` is the last release with 
 ## The problem
 
 A node could follow the chain back only through whole blocks. So a block that every node had lost parted the history, and
-below it only retired keys spoke for a block. [Each](bug-below-a-lost-block.md) [fix](bug-forgery-past-the-checks.md)
-[added](bug-what-retired-keys-can-still-do.md) a rule: the hash of a grandparent, the word of f + 1 validators, a
+below it only retired keys spoke for a block. [Each](../bugs/chain/bug-below-a-lost-block.md) [fix](../bugs/chain/bug-forgery-past-the-checks.md)
+[added](../bugs/chain/bug-what-retired-keys-can-still-do.md) a rule: the hash of a grandparent, the word of f + 1 validators, a
 search for rival blocks and rival handovers, a file of disputes, and a second kind of vouching for what was disputed.
 After about 1,100 lines, five tests were still expected to fail. In two a node served a forgery, and in three it withheld
 true blocks. All five needed a header that had gone with its block.
@@ -33,7 +33,7 @@ true blocks. All five needed a header that had gone with its block.
   The price is that after a start, a retired set's block is a 503 until the walk has reached it. On 30,000
   blocks it covered 75,000 to 101,000 a second in three runs, which is five to seven minutes for a year of them. From an
   archive without headers it covered 32,000 to 39,000. That was a build for tests on three cores, with a warm page cache.
-  [Waymarks](bug-old-blocks-refused-after-a-start.md) have since removed that price.
+  [Waymarks](../bugs/chain/bug-old-blocks-refused-after-a-start.md) have since removed that price.
 - **A joiner fetches old headers only once it is on duty.** At first that held for every node. So one that had been away
   over a change of the set refused its own older blocks for up to 20 s, and `voters-away` and `stranded-vote` broke `fates`.
   Such a node now fetches the headers between at once.
@@ -44,7 +44,7 @@ true blocks. All five needed a header that had gone with its block.
 - **Handovers that no header contradicts are passed on, proven or not.** We meant to refuse the unproven ones. But a
   client cannot verify a joiner's first answer without them, and a chain on which every node has dropped its old blocks
   has no old headers. A list that leads to the newest set misleads nobody who believes only that set, as
-  [both clients](../clients/bug-forged-deposit.md) now do.
+  [both clients](../bugs/clients/bug-forged-deposit.md) now do.
 
 ## One rule for read errors
 

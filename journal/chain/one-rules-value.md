@@ -11,7 +11,7 @@ used a transfer's recipient, amount or size. Every new kind of record would have
 
 - `From<Fees> for Tariff` turned bare fees into those of the newest protocol at height 0. A rule with a deadline would have passed every deadline there.
 - Consensus and the node each derived a block's fees, one from its epoch's set and one from the final handovers, and then compared.
-  [That gap had been a bug](../consensus/bug-transition-without-its-tariff.md).
+  [That gap had been a bug](../bugs/consensus/bug-transition-without-its-tariff.md).
 - **The bug.** A set remembers only the last switch. A node with a pinned checkpoint lacks the earlier sets at first, and asked the pinned one about
   every older block. The review's program showed that after switches to 2 and 3, block 1 was taken for protocol 2. Protocol 1 charges no account fee
   for paying an empty account, so a roll would charge one that was never paid. The hash of the hole would refuse the result, so the cost is state that does not come back.

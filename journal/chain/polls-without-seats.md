@@ -185,6 +185,6 @@ crowd are needed too: without them a halted network made 24,900 calls a second i
   refusals until the attacker has used up its f validators.
 - Callers stay with the relay that answered first, so the load is uneven. The busiest aggregator sends about 1.3 MB a
   second, where an equal share is 0.6 MB. After a third of the validators have hung, it sends 2.3 MB.
-- A stranger with [about 1,800 addresses](bug-256-addresses-took-all-places-for-polls.md) can still take every place at one relay, and false replies cost signature checks.
+- A stranger with [about 1,800 addresses](../bugs/chain/bug-256-addresses-took-all-places-for-polls.md) can still take every place at one relay, and false replies cost signature checks.
   [SECURITY.md](../../SECURITY.md#known-limits) lists both.
 - Only the simulation has liars that are prompt at first and stall later.

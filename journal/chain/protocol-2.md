@@ -6,7 +6,7 @@ Protocol 2 makes a transfer from any of the 14 keys of small order invalid.
 
 ## The problem
 
-Under ZIP 215 anyone can sign for [14 addresses](bug-keys-of-small-order.md), one of which is all zeros. Refusing such transfers changes
+Under ZIP 215 anyone can sign for [14 addresses](../bugs/chain/bug-keys-of-small-order.md), one of which is all zeros. Refusing such transfers changes
 which blocks are valid, so it needs a new protocol. Until now every chain began with protocol 1, and nothing in a genesis could say otherwise.
 
 ## The options

@@ -64,4 +64,4 @@ neither is worth a broken promise.
 | The model, which now lets any node renew. Its promise: no node is current behind a block that over f honest members hold | Broken, by the old rule kept as one line of the test | Holds |
 
 **What remains.** A block whose certificate has reached at most f honest validators could still be missed by a quorum.
-That has [since been fixed](bug-hidden-finality.md).
+That has [since been fixed](../bugs/chain/bug-hidden-finality.md).

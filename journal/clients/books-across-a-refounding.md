@@ -22,7 +22,7 @@ If the books have passed that block, it stops: taking credit back is the exchang
 
 ## Books that list no addresses
 
-The program of `441817a2` saved credits, and not the addresses that they cover. Its successor guessed those from the credits. Independent testers (models) [showed](bug-old-books-covered-new-addresses.md) that a replaced address lost 70, and that a debit gave 60 too much.
+The program of `441817a2` saved credits, and not the addresses that they cover. Its successor guessed those from the credits. Independent testers (models) [showed](../bugs/clients/bug-old-books-covered-new-addresses.md) that a replaced address lost 70, and that a debit gave 60 too much.
 Such books can be the very same as sound ones, so no rule can tell them apart.
 
 The program now leaves them untouched, counts anew into `recount.json` up to the same block, and ends with an error. That costs one reading of all blocks since the start, and a comparison by hand.

@@ -5,7 +5,7 @@
 ## The problem
 
 A host can pause a virtual machine so that its clocks miss the pause. The node's lease then seems to run on, and for 3.5 s it answers from an old height.
-Until a message comes, it cannot know. [A poll for each query](../chain/bug-old-answer-after-a-hidden-pause.md) took 501 ms, and failed 2,485 of 6,000 queries of 600 clients. But the query is itself a message, and its sender was not paused.
+Until a message comes, it cannot know. [A poll for each query](../bugs/chain/bug-old-answer-after-a-hidden-pause.md) took 501 ms, and failed 2,485 of 6,000 queries of 600 clients. But the query is itself a message, and its sender was not paused.
 
 ## Where the time goes
 

@@ -3,7 +3,7 @@
 When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.
 
 **The problem.** A successor had a random signature and the sender's next free nonce. Only the key's record knew of it, so a copy of the file with another record signed a
-second one. [The earlier entry](bug-paid-twice-through-a-link.md) held that the chain cannot tell a successor from an equal payment. That was a wrong guess: it can, by the signature.
+second one. [The earlier entry](../bugs/clients/bug-paid-twice-through-a-link.md) held that the chain cannot tell a successor from an equal payment. That was a wrong guess: it can, by the signature.
 
 | Option | Why not, or why |
 |---|---|
@@ -18,6 +18,6 @@ The message is still hashed into the signature's secret, so no two messages shar
 
 **The cost.** A run must read the blocks in which the key has paid since the loss, [except through its own record](payroll.md#what-went-with-it). If every node has dropped them, it says that the payment may or may not be paid, which is true.
 
-**Files of earlier releases.** A successor that one of those signed is random, and cannot be recognized. Such a file [stops at any equal payment](bug-random-successor-paid-twice.md).
+**Files of earlier releases.** A successor that one of those signed is random, and cannot be recognized. Such a file [stops at any equal payment](../bugs/clients/bug-random-successor-paid-twice.md).
 
 **The test** is `copies_of_a_lost_payments_file_pay_once_whatever_their_keys_and_records`: three copies of the file, the key and the record, two of them at once, between equal payments.

@@ -40,7 +40,7 @@ That is only the node's word. So the next node gets the payments after 32 blocks
 or two. A node that drops it and says anything else costs no more than before. We weighed doubting after 8 blocks, but waits in an overload are longer than that, so
 each payment would again be sent two or three times.
 
-That price was too high, and with several URLs the next [now gets the payments after 4 blocks](bugs-a-tester-found-in-paying.md#a-false-pending).
+That price was too high, and with several URLs the next [now gets the payments after 4 blocks](../bugs/clients/bugs-a-tester-found-in-paying.md#a-false-pending).
 
 ## What it deleted
 

@@ -15,7 +15,7 @@ An independent reviewer (a model) paid six spoilt files with `728ee5cb`, and eac
 | A semicolon in a name, or a tab too many, in such a row | 1,500 | 40 |
 | One wrong digit of an address in hex | 1,500 | to nobody's address |
 
-Each of those files is valid CSV, and is the very file that somebody else could mean. [The rules that guessed](bug-comma-cut-an-amount.md) had grown to 261 lines,
+Each of those files is valid CSV, and is the very file that somebody else could mean. [The rules that guessed](../bugs/clients/bug-comma-cut-an-amount.md) had grown to 261 lines,
 with lists of currencies and months. They could not see a file that is cut short at all.
 
 ## Options
@@ -51,4 +51,4 @@ Lists for `balance` and `watch` still take bare hex.
 The rewritings that are refused have a spoilt address or amount, a missing column, a row of units, a fence of Markdown, two totals, or no rows. One kind is arguably sound: `$1500`.
 The ledger knows no currency, so that stays refused, with its line.
 
-It ends the wrong payments of [cut amounts](bug-comma-cut-an-amount.md), of files that are cut short and of mistyped hex, and the refusals of sound payrolls.
+It ends the wrong payments of [cut amounts](../bugs/clients/bug-comma-cut-an-amount.md), of files that are cut short and of mistyped hex, and the refusals of sound payrolls.

@@ -47,5 +47,5 @@ The command's files for `send` grew all the same, from 871 lines to about 920 wi
 
 ## One reader for CSV
 
-Genesis and payroll share `table.rs`. Of 59 variants of an accounts file, none is misread. Nine ordinary forms were refused, and [now none is](bug-clear-amounts-were-refused.md).
+Genesis and payroll share `table.rs`. Of 59 variants of an accounts file, none is misread. Nine ordinary forms were refused, and [now none is](../bugs/clients/bug-clear-amounts-were-refused.md).
 Three rules guard against silent loss. A row must have as many fields as the header, or `5,000` would be 5. No row with an address may be above the header. And no field may take in a later row through an open quotation mark.

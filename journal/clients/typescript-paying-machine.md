@@ -31,7 +31,7 @@ A test fails on any file of transcripts that is neither replayed nor named as Ru
 
 ## A node that swallows a payment
 
-It takes the payment and says `pending`. That cost 3 s, and now costs 32 blocks, or 30 s without a `signal`. The test on a real network with three such liars takes 36 s. It [has since been cut to 4 blocks](bugs-a-tester-found-in-paying.md#a-false-pending).
+It takes the payment and says `pending`. That cost 3 s, and now costs 32 blocks, or 30 s without a `signal`. The test on a real network with three such liars takes 36 s. It [has since been cut to 4 blocks](../bugs/clients/bugs-a-tester-found-in-paying.md#a-false-pending).
 A caller whose signal ends sooner would never get past it, so the next call begins elsewhere.
 
 | Option | Result |

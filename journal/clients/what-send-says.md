@@ -5,8 +5,8 @@
 **A failed `kestrel send` now words its outcome once, from what is saved. No payment leaves the machine before its caller has a name for it.**
 Two callers on one key, each killed at every step, then end with exactly their two payments. On `b7f81d16` the second pair of steps paid three.
 
-**The problem.** An independent tester (a model) found three bugs with one root: [a double payment](bug-paid-twice-beside-a-waiting-command.md),
-[another's receipt](bug-advice-named-the-earlier-payment.md) and [a paid payroll that was called unsent](bug-paid-payroll-said-nothing-was-sent.md).
+**The problem.** An independent tester (a model) found three bugs with one root: [a double payment](../bugs/clients/bug-paid-twice-beside-a-waiting-command.md),
+[another's receipt](../bugs/clients/bug-advice-named-the-earlier-payment.md) and [a paid payroll that was called unsent](../bugs/clients/bug-paid-payroll-said-nothing-was-sent.md).
 Each step that could fail added words of its own, and the record knew one payment and told whoever came next.
 
 **The words.** The steps now return only causes. `send/verdict.rs` puts one of these before the cause: was paid, not paid, may or may not be paid, or nothing
@@ -32,7 +32,7 @@ a block on demand, since hundreds of pairs of steps would take too long at a blo
 
 ## What stays open
 
-- **Resuming by id.** The model found that an id could get an equal payment's receipt. [That is fixed](bug-one-receipt-for-two-callers.md).
+- **Resuming by id.** The model found that an id could get an equal payment's receipt. [That is fixed](../bugs/clients/bug-one-receipt-for-two-callers.md).
 - **A plain command that is run again after it has printed `final at` can pay again.** Whatever it writes last, a kill between that and its exit leaves the files of a success,
   and after a success an equal command must pay. Only a name from the caller tells the two apart, which is `--once`.
   The expected failure is `a_plain_command_that_is_run_again_after_any_kill_pays_once`. It also checks that no kill before that line pays twice.

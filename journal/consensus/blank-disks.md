@@ -34,7 +34,7 @@ members that are not blank**, itself included.
   chain still goes on in every case that the fence covers. That includes 100 wiped of 300, with none to spare.
 - *A new set.* A set that has made no block may rightly be mostly blank. Examples are a test network with one full node,
   and four validators that admit 32 at once. There, one member that is not blank is enough, provided that **all**
-  members answer, and that [few members of the old set are blank](bug-wiped-set-began-again.md).
+  members answer, and that [few members of the old set are blank](../bugs/consensus/bug-wiped-set-began-again.md).
 
 ## What we first thought, and why it was not enough
 
@@ -93,7 +93,7 @@ node writes nothing outside `data/`. Two pairs of situations cannot be told apar
    of them.
 2. **A new network.** In the first, a network is new, one founder has the state, and all others are blank. It must
    start. In the second, every founder but one was wiped, and that one lies, never ran, or was given the genesis state
-   again. The same holds for [a new set of mostly newcomers](bug-wiped-set-began-again.md#what-remains).
+   again. The same holds for [a new set of mostly newcomers](../bugs/consensus/bug-wiped-set-began-again.md#what-remains).
 
 One message from any node that knows better prevents either fork, if it arrives before those validators have voted. So
 does a pinned checkpoint (`[chain] checkpoint`), which lies outside `data/`. No set from before the checkpoint is

@@ -220,5 +220,5 @@ and the guard.
 - The exception can make an honest validator look faulty to a peer that received its forgotten `finalize`. That peer
   disconnects it for 10 s.
 - Losing single files counts as being forgetful, just as losing or rolling back the whole folder does. So does damage
-  to [both copies of a view's votes](bug-wrong-bytes-in-the-votes.md), although `signed` stays true in that case.
-  A validator that finds such damage [takes no set for new](bug-damaged-votes-in-a-new-set.md).
+  to [both copies of a view's votes](../bugs/consensus/bug-wrong-bytes-in-the-votes.md), although `signed` stays true in that case.
+  A validator that finds such damage [takes no set for new](../bugs/consensus/bug-damaged-votes-in-a-new-set.md).

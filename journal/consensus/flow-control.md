@@ -9,7 +9,7 @@
   9.8 s with one seed. **With five other seeds it was 25 to 92 s or more, against a limit of 10 s.** Short bursts are
   handled, and [long backlogs are not](#long-backlogs-still-keep-joiners-off-duty). [300 one-core validators still do
   not carry twice the load](#the-first-floor-collapsed-at-300-validators).
-- **Status.** Partly replaced: [the floor no longer rises with the backlog](bug-blocks-grow-behind-a-backlog.md). It replaces the rule for growth in [the slow start](slow-start.md). [The rule for a block's
+- **Status.** Partly replaced: [the floor no longer rises with the backlog](../bugs/consensus/bug-blocks-grow-behind-a-backlog.md). It replaces the rule for growth in [the slow start](slow-start.md). [The rule for a block's
   size](block-size-rule.md) still caps every block at what the quorum can carry.
 
 Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`. Commits `fb5219a`, `491ee17` and `e20df2d`.
@@ -93,7 +93,7 @@ that a leader with a backlog fills its block.** The unit tests assumed it, and s
 more than their share, which was fixed in `5addfbf` and may be why their blocks were short.
 
 The floor now adds a thirtieth of the backlog that the leader's peers report, up to three times the usual load. It no
-longer depends on full blocks. That rule has since been [replaced](bug-blocks-grow-behind-a-backlog.md).
+longer depends on full blocks. That rule has since been [replaced](../bugs/consensus/bug-blocks-grow-behind-a-backlog.md).
 
 | Ten validators on one machine, one with a window of zero, at twice the load for 50 s. One run each, side by side | Final, a second | p99 in the 20 s afterwards |
 |---|--:|--:|

@@ -1,7 +1,7 @@
 # What a leader sends, and is sent, on a thin link
 
 - **Decision.** A leader's window begins at twice the others' blocks. After a late slice it follows the link, and so does the credit that the mempool gives.
-- **Status.** Current. It amends the window of [streaming](streaming.md), and [a later fix](bug-leader-outran-its-link.md) changes its figures.
+- **Status.** Current. It amends the window of [streaming](streaming.md), and [a later fix](../bugs/consensus/bug-leader-outran-its-link.md) changes its figures.
 
 ## The problem
 

@@ -8,8 +8,8 @@ Code: `crates/consensus/src/signing/leases.rs`.
 
 ## The problem
 
-[Leases](bug-one-way-cut-between-twins.md) were renewed all at once, every 25 ms for each member, and lasted 3 s longer. That kept a validator to 40 questions a second. But a validator that has restarted
-[helps nobody to begin signing](bug-restarted-peer-forgot-its-lease.md) until the leases that it has forgotten are over, and a promoted standby waits as long. An independent reviewer (a model) worked out 30 s among 1,000.
+[Leases](../bugs/consensus/bug-one-way-cut-between-twins.md) were renewed all at once, every 25 ms for each member, and lasted 3 s longer. That kept a validator to 40 questions a second. But a validator that has restarted
+[helps nobody to begin signing](../bugs/consensus/bug-restarted-peer-forgot-its-lease.md) until the leases that it has forgotten are over, and a promoted standby waits as long. An independent reviewer (a model) worked out 30 s among 1,000.
 
 These are the leases of tenure. Those of polls, on which queries and the gates rest, last 3.5 s in any set and have not changed.
 

@@ -8,8 +8,8 @@ Code: `disk/src/volatile.rs`, `consensus/src/vote_store/memory.rs`, `node/src/ho
 
 ## The problem
 
-[Stamps](restored-data.md) show a copy, and [a note in `trust/`](bug-snapshot-of-the-last-view.md) shows an old disk beside a current home. An image of the whole home has both, and is sound in every byte.
-We had called that impossible to notice, like [copies of new homes](bug-copies-of-new-homes.md), [snapshots from a rollback](bug-snapshot-during-a-rollback.md) and [a mark of a violation that no disk takes](../chain/bug-refused-mark-of-a-violation.md).
+[Stamps](restored-data.md) show a copy, and [a note in `trust/`](../bugs/consensus/bug-snapshot-of-the-last-view.md) shows an old disk beside a current home. An image of the whole home has both, and is sound in every byte.
+We had called that impossible to notice, like [copies of new homes](../bugs/consensus/bug-copies-of-new-homes.md), [snapshots from a rollback](../bugs/consensus/bug-snapshot-during-a-rollback.md) and [a mark of a violation that no disk takes](../bugs/chain/bug-refused-mark-of-a-violation.md).
 An independent reviewer (a model) measured the two forks above, and saw that each proof assumes that the disk is all that a machine keeps. Memory outlives a process too.
 
 What is left of the proofs is the reboot. A quorum that boots from old images has the same bytes, and hears the same messages, as one that boots after a power cut. Either both go on, or both wait.
@@ -72,4 +72,4 @@ The first two rows are the mark's gain by itself, and the third is the wait's. W
 
 ## What went with it
 
-`db verify` and `db snapshot` [took their seals away again](../operating/bug-check-left-a-seal.md), so that `385e602` could run on the home afterwards. Rollbacks to that build have ended, so they now raise the format, which keeps it away.
+`db verify` and `db snapshot` [took their seals away again](../bugs/operating/bug-check-left-a-seal.md), so that `385e602` could run on the home afterwards. Rollbacks to that build have ended, so they now raise the format, which keeps it away.

@@ -29,14 +29,14 @@ program's mistakes.
 Four founders make blocks 1 and 2. Block 2 is a *handover* to a new set, which makes block 3. That set has either five
 members, or four of which one is new. Each node has a real `Fence` and `Freshness`, and polls with a real `Tally`. An
 adversary chooses every quorum, and who learns that a block is final. It restarts nodes on their own disk, an empty one
-or an old one, or with [votes that they find damaged](bug-damaged-votes-in-a-new-set.md), perhaps just after a vote. Any block may look recent to any node, which represents wrong clocks and false
+or an old one, or with [votes that they find damaged](../bugs/consensus/bug-damaged-votes-in-a-new-set.md), perhaps just after a vote. Any block may look recent to any node, which represents wrong clocks and false
 timestamps. One validator may lie.
 
 | Property | What must hold |
 |---|---|
 | No second vote | No fence admits every vote in a round where its validator has forgotten one |
 | No timeout of a final view | The one exception, a `nullify` against a forgotten `finalize`, never meets a view that is final |
-| No false freshness | No node becomes or stays current behind any final block, even one of which nobody knows. This was weaker until [a later fix](../chain/bug-hidden-finality.md) |
+| No false freshness | No node becomes or stays current behind any final block, even one of which nobody knows. This was weaker until [a later fix](../bugs/chain/bug-hidden-finality.md) |
 | Not vacuous | In some state a validator that forgot a vote has voted again, and its attestations count |
 
 Three choices keep the model small. Votes are cast a whole certificate at a time. Blocks have no contents, because if
@@ -94,7 +94,7 @@ Within the assumptions, the high-water mark is no higher than before, so a join 
 `cargo test --release -p kestrel-safety --test model -- --ignored --nocapture` has the others. Each visits every state
 within its bounds, on 8 threads of a machine with a load average of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders.
 The search begins with block 1 final, unless it says "from genesis". These figures are from before the model had
-[undecided validators](../chain/bug-hidden-finality.md), with which the tests also gained a sixth search.
+[undecided validators](../bugs/chain/bug-hidden-finality.md), with which the tests also gained a sixth search.
 
 | Liar | Who restarts, how often in all | Disks | Last view of each epoch | States | Seconds |
 |---|---|---|---|---|---|

@@ -10,8 +10,8 @@ Code: `crates/chain/src/blank.rs`, and `Fence::catch_up` in `crates/safety`.
 
 Two rules need f + 1 validators that are not [blank](blank-disks.md): the tally, which says where the chain ends, and [the fence](double-signing.md), which says what may be signed.
 A validator that has never run has an empty disk too, and four founders may admit 32 at once. So both rules made an exception for a set without a block, and each exception
-then grew its own: a [count of blank old members](bug-wiped-set-began-again.md), [another for a set that shrinks](bug-shrunk-set-began-again.md), and
-[one for damaged votes](bug-damaged-votes-in-a-new-set.md). Two bugs remained, and we had shown that no rule could fix them, since both kinds of validator had the same disk and sent the same messages:
+then grew its own: a [count of blank old members](../bugs/consensus/bug-wiped-set-began-again.md), [another for a set that shrinks](../bugs/consensus/bug-shrunk-set-began-again.md), and
+[one for damaged votes](../bugs/consensus/bug-damaged-votes-in-a-new-set.md). Two bugs remained, and we had shown that no rule could fix them, since both kinds of validator had the same disk and sent the same messages:
 
 - Newcomers that had made blocks and were wiped began again.
 - Newcomers and one member with damaged votes waited for each other.
@@ -55,5 +55,5 @@ f + 1 copies of new homes, put back after their set has made blocks and cut off 
 
 ## A rule that went with it
 
-A start used to [delete the note that a founder has no block yet](bug-stale-no-block-yet.md) unless the state bore it out, because builds before `385e602` left that note behind.
+A start used to [delete the note that a founder has no block yet](../bugs/consensus/bug-stale-no-block-yet.md) unless the state bore it out, because builds before `385e602` left that note behind.
 Those builds are no longer supported. Without the rule, a founder whose archive has never worked no longer comes back blank.

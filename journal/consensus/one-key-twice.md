@@ -113,9 +113,9 @@ Two more errors showed only on real processes, and both took a standby for the v
 ## What is left
 
 Twins count as one faulty validator, so none of these forks the chain within the assumptions. The model shows the first two.
-Later fixes closed [most of the first](bug-liars-gave-leases-to-both-twins.md), [the second](bug-twin-passed-for-a-restart.md) and [the third](bug-restarted-peer-forgot-its-lease.md).
+Later fixes closed [most of the first](../bugs/consensus/bug-liars-gave-leases-to-both-twins.md), [the second](../bugs/consensus/bug-twin-passed-for-a-restart.md) and [the third](../bugs/consensus/bug-restarted-peer-forgot-its-lease.md).
 
 - **Liars** can keep a connection to each twin, or hide an earlier one.
-- **A reset that only the peers see,** just as a second process starts. Other cuts are covered by [leases](bug-one-way-cut-between-twins.md), which have replaced the third part of the rule.
+- **A reset that only the peers see,** just as a second process starts. Other cuts are covered by [leases](../bugs/consensus/bug-one-way-cut-between-twins.md), which have replaced the third part of the rule.
 - **A peer that has restarted** does not know whom it was connected to. That makes a process begin again, but not in its first 10 s, or 99 validators that join together would all ask twice. A conflict then needs a twin that was signing through such peers alone.
 - A twin that takes over has forgotten votes, so [the fence's exception](double-signing.md#the-rule) applies to it.

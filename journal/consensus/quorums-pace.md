@@ -2,7 +2,7 @@
 
 - **Decision.** A block's size falls by a tenth after each proposal that took the quorum over 0.85 s, and rises after each other. Where the quorum keeps time there is no such size. Validators send each other nothing about it, and no block is held back for a joiner.
 - **Main figure.** With exactly a quorum up and one member starved, a model of 300 makes 0.91 blocks a second at 97% of that member's capacity, against 0.68 at 83%. Liars that ask for small blocks take nothing, against 38%.
-- **Status.** Current. It replaces the best of four views in [the limit's entry](block-limit.md), and [wishes and holding](../joining/bug-backlog-kept-a-joiner-off-duty.md). The rival, which goes by validators' reports, is in the commit "size blocks by the quorum's pace, beside a rival that goes by reports".
+- **Status.** Current. It replaces the best of four views in [the limit's entry](block-limit.md), and [wishes and holding](../bugs/joining/bug-backlog-kept-a-joiner-off-duty.md). The rival, which goes by validators' reports, is in the commit "size blocks by the quorum's pace, beside a rival that goes by reports".
 
 Code: `crates/consensus/src/pacing/block_size.rs`. Its `model.rs` and `tests.rs` are the suite, and `voting/review/pace.rs` takes the times.
 

@@ -9,7 +9,7 @@ Code: `crates/node/src/home/origin.rs`.
 ## The problem
 
 A validator with an empty disk says that it is *blank*, and [nobody takes the chain to end where blank validators say](blank-disks.md). One with a backup has
-forgotten just as much, but did not know it. The runbook had a recipe of nine commands that [marked a backup](bug-backup-called-safe.md) by hand, two of them with
+forgotten just as much, but did not know it. The runbook had a recipe of nine commands that [marked a backup](../bugs/consensus/bug-backup-called-safe.md) by hand, two of them with
 file names in hex. Whoever restored in the obvious way forked the chain: with three of four restored and the fourth down, a final payment of 777 was gone.
 
 We had written that this [cannot be closed](blank-disks.md#what-cannot-be-closed), since every byte is as it once was. That is true of the bytes, but not of the inodes.
@@ -24,7 +24,7 @@ We had written that this [cannot be closed](blank-disks.md#what-cannot-be-closed
 | The birth time of `data/` | Misses a copy into a mount point, and one of `consensus/` alone |
 | The birth time of a file from the first start | Misses `cp -a backup/. data` and `rsync`, which keep the file that is there |
 | **The birth time of a file from each start** | Chosen. The backup's file is gone by the time that it is restored, so it is born again |
-| A counter outside `data/` | It is restored with the home, and a home may be read-only. It was [added later](bug-old-data-moved-back.md), for what it does show |
+| A counter outside `data/` | It is restored with the home, and a home may be read-only. It was [added later](../bugs/consensus/bug-old-data-moved-back.md), for what it does show |
 
 The time is in the *name* of a second file. Contents can rot on all nodes at once, and must not make them all blank. Only a whole stamp that disagrees counts, so nothing
 is synced, and a join waits for no disk. The price is that a power cut just after a start can leave the data unstamped until the next start.
@@ -45,9 +45,9 @@ No node can tell that case from the fork. Two remedies were weighed, and neither
 
 ## What is not noticed
 
-- An image or a snapshot of the whole file system, an old disk that is mounted again, and data from before this release's first start on it. All are noticed if [the home's note](bug-old-data-moved-back.md) is newer.
-- Without birth times [or generations](bug-stamps-without-birth-times.md), [a backup of a running node](bug-copy-of-a-running-node.md) that is copied over its data with no start in between, if the newer files are deleted and the home has no newer note.
+- An image or a snapshot of the whole file system, an old disk that is mounted again, and data from before this release's first start on it. All are noticed if [the home's note](../bugs/consensus/bug-old-data-moved-back.md) is newer.
+- Without birth times [or generations](../bugs/consensus/bug-stamps-without-birth-times.md), [a backup of a running node](../bugs/consensus/bug-copy-of-a-running-node.md) that is copied over its data with no start in between, if the newer files are deleted and the home has no newer note.
 
-The first version also missed [hard links](bug-backup-of-hard-links.md), and [a stamp that it could not examine](bug-failed-stat-hid-a-copy.md).
+The first version also missed [hard links](../bugs/consensus/bug-backup-of-hard-links.md), and [a stamp that it could not examine](../bugs/consensus/bug-failed-stat-hid-a-copy.md).
 
 The lab's `restore` leaves the stamps out, so that the fault scenarios still test disks whose age nobody knows. The tests of this rule are in `crates/cli/tests/cli/restored.rs`.

@@ -11,7 +11,7 @@ Code: `crates/safety/src/terms.rs` is the rule, `crates/consensus/src/terms/` ha
 [Tenure](one-key-twice.md) keeps two processes from signing at once, and [the fence](double-signing.md) trusts f + 1 disks that are not blank. A primary that was down while its standby signed has a sound disk that lacks
 those votes. An independent reviewer (a model) failed three validators of four over by the runbook, cut the second site off, and let the service manager start the primaries as they were. They forked the chain.
 
-We had [proved that no rule could stop this](bug-primary-that-was-away.md). That proof assumed that a failover may end a halt: its standby was promoted while the other two were down, so that neither could know. The reviewer
+We had [proved that no rule could stop this](../bugs/consensus/bug-primary-that-was-away.md). That proof assumed that a failover may end a halt: its standby was promoted while the other two were down, so that neither could know. The reviewer
 saw that giving this up is enough, and searched a small model of four honest validators for the rule. Its first design counted the promoted home among the n - f, and forked. Its second held in 71,889 states, and we built that one.
 
 ## The rule
@@ -91,12 +91,12 @@ An old disk that the node cannot notice, as after a reboot, stays a standby in t
 
 ## What it replaced
 
-Very little code. We had hoped to delete the rule that [the disk of a home which stands aside counts as lost](bug-former-primary-passed-for-a-good-disk.md), but it still covers a twin of `728ee5cb`, which takes no term, and it is what makes
+Very little code. We had hoped to delete the rule that [the disk of a home which stands aside counts as lost](../bugs/consensus/bug-former-primary-passed-for-a-good-disk.md), but it still covers a twin of `728ee5cb`, which takes no term, and it is what makes
 a standby blank. What went is the operator's duty to start a former primary with `--standby`, and the handling of peers without leases.
 
 ## What is left
 
 - **A takeover that is not on record.** After `--force`, or a blank home's first vote, the earlier home counts as a lost disk until n - f others have synced the term. Among four that lasts for as long as one is down. Two such keys can fork the chain.
-  No rule can close this while such a home may end a halt: [the old proof](bug-primary-that-was-away.md) holds for it.
+  No rule can close this while such a home may end a halt: [the old proof](../bugs/consensus/bug-primary-that-was-away.md) holds for it.
 - **Twins beside liars** can still sign against each other at one time, since a blank twin waits for nobody. Split the honest others in two halves and let f liars answer both: each twin sees a run in which it must sign.
 - **Large sets.** Once all of 300 keys have had a second home, a blank joiner gets 34 kB from each peer that it asks before the first answer has come. We did not measure that.

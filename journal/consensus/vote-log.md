@@ -34,7 +34,7 @@ saves 8 of the 26, needing no file for each view saves 5, and not syncing certif
 have left 14 syncs, four of them in a row. It was not built. Each sector of the log has its own checksum. So the two files mend
 each other sector by sector, and rot is told from a torn write, which leaves zeros, without knowing the engine's pages.
 
-**Certificates wait for the next vote.** [We had rejected this](bug-slow-syncs-keep-off-duty.md), because a child's record could
+**Certificates wait for the next vote.** [We had rejected this](../bugs/consensus/bug-slow-syncs-keep-off-duty.md), because a child's record could
 have outlasted its parent's, and two unsynced writes could tear one page. Neither holds for a log that is only appended to, and
 whose records each have all that changed: a crash leaves the journal as it was at some earlier moment, with every vote that was
 sent. This is the one place that still reads the engine's pages. Whatever it does not recognize as a certificate is synced. The

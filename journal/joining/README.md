@@ -9,7 +9,6 @@
 - [One way for background work to give way](background-work.md). All background jobs take turns from one scheduler, `Background` (`work/background.rs`, `010b1c7`).
 - [A joiner behind a backlog works on the newest block](behind-a-backlog.md). An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take.
 - [A blank validator skips the blocks that it is too late for](behind-a-burst.md). A blank node jumps over the large blocks that were on their way when it started.
-- [Three ways in which logged paths were fetched again](bugs-of-the-log-of-paths.md). A skipped block, a file that could not be opened, and a rollback each cost paths that a joiner had verified and logged.
 - [A joiner votes without executing the parent, and skips what it does not sign](certified-parent.md). An incomplete validator executes a block from its parent's certified root if its own work on that parent is not done.
 - [One way to execute, and when to jump](executing-and-catching-up.md). A node has no syncing mode.
 - [The fill as flat leaves](fill-as-flat-leaves.md). A server sends a chunk as a flat list of its leaves, the joiner hashes them once, and each peer has a window in bytes.
@@ -38,32 +37,9 @@
 - [The fill's window in bytes](window-in-bytes.md). The fill, a joiner's background download, limits what it has asked for and not yet received (its window) in bytes, and no longer in chunks, the subtrees that it asks for.
 - [Witnesses and cold queries](witnesses.md). A joiner asks its peers for a block's paths by key, and says for each key how deep its own knowledge goes.
 
-## Bugs
-
-- [A jump outlived its block in a crash, and the validator could not vote for that block](bug-a-jump-ahead-of-its-block.md). The chain halted although three of four validators were up.
-- [With no complete peer, a fill fetched the same parts again and again](bug-fill-from-sparse-peers.md). An incomplete peer that has failed at a chunk is asked only for the holes that the asker has.
-- [A race took a peer out of the fill for good](bug-fill-leaks-a-place.md). If a chunk failed just after the store had been complete, the fill counted a request against a peer and never sent it.
-- [The fill's window grew into a queue at one peer, and made a vote late](bug-fill-made-a-vote-late.md). As the fill reached a gigabit, its window opened to 24 MB where the path held 9, and one vote took up to 1.1 s.
-- [A jump over one block counted nothing as held](bug-jump-over-one-block.md). An incomplete node that could not execute the one block that it had missed jumped to it, and its `fill` fell to 0.
-- [Leaders that waste their turns keep a joiner off duty](bug-leaders-that-waste-their-turns.md). A leader whose slices have come to nothing is not read ahead, and has little relayed until it proposes.
-- [Near liars kept a fill from an honest peer for ever](bug-liars-stall-the-fill.md). Peers that hung up on each chunk, or repeated one true reply, were asked again and again while an honest, complete peer was never tried.
-- [A route that grows longer slows the fill for minutes](bug-longer-route-slows-the-fill.md). When a joiner's round trip rose from 20 to 250 ms under load, its fill fell to a twentieth, and was still there after 132 s.
-- [Many near liars got every stripe and every race](bug-many-near-peers-won-every-race.md). Twenty near peers that sent right data late made every large witness take over a second.
-- [Without a quorum, a joiner never became complete](bug-no-completion-without-a-quorum.md). A node now jumps to the state that its one peer serves, whether or not a quorum is in reach.
-- [Offers that brought nothing kept the sweep from a part of the state](bug-offers-starved-the-sweep.md). While the fill has had no supply for 3 s, a scan of the sweep now drops the queued offers first.
-- [One stranger could stop the fill of every follower](bug-one-stranger-stops-the-fill.md). What validators give a crowd of followers is shared among origins.
-- [A height that a node holds in part is neither answered nor called `gone`](bug-partial-height-neither-answered-nor-gone.md). If no peer keeps that height any more, the node refuses with `not_yet_available` until the height leaves `retain_blocks`.
-- [Restarted leaders forgot the floor](bug-restarted-leaders-forgot-the-floor.md). After all leaders restarted beside one slow validator, they held a steady load of 2,000 transfers a second at 500 a block for a minute.
-- [A starved fill may never end](bug-starved-fill-never-ends.md). With a fifteenth of a core, a joiner fetched 1 to 3 MB in 240 s, and each jump set it back.
-- [A joiner on 50 Mbit/s beside two faulty leaders](bug-thin-link-beside-faulty-leaders.md). It still does not come on duty in `leaders-waste.toml`.
-- [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
-
 ## Replaced
 
 - [Attacking hints, the size rule and the mempool's shares](attacking-the-pipeline.md). A hostile review made eight attacks that took capacity from the chain or from a joining node, and we removed the cause of each.
-- [A backlog kept a joiner off duty](bug-backlog-kept-a-joiner-off-duty.md). Behind a halt of 15 s, a joiner on 50 Mbit/s took 16 to 31 s to come on duty, where P19 allows 15.
-- [Blocks that are held back break P43](bug-held-blocks-break-p43.md). While a validator has a wish, 60 blocks behind a backlog do not fill the limit, and a liar can cause that.
-- [An overload kept joiners out](bug-overload-kept-joiners-out.md). On a chain that was offered more than it carried, some joiners never came on duty.
 - [Whole cells ahead of a block](cells-ahead.md). Ahead of a block, a joiner fetches only the paths of that block's keys.
 - [Hints from two blocks ahead](early-hints.md). The leader after next also sends hints, which list the keys that its own block and the one before will touch.
 - [The memory for the next block is mapped before the block comes](fresh-memory.md). After each block, a thread of low priority writes to the two arrays that a block twice as large would need.

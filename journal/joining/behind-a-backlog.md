@@ -1,7 +1,7 @@
 # A joiner behind a backlog works on the newest block
 
 - **Decision.** An incomplete node weighs a jump again at each new tip, by the witnesses that its lag would take. A jump ends the loads that it overtakes.
-- **Status.** Current. It was not enough on 50 Mbit/s, so leaders now [hold blocks back](bug-backlog-kept-a-joiner-off-duty.md).
+- **Status.** Current. It was not enough on 50 Mbit/s, so leaders now [hold blocks back](../bugs/joining/bug-backlog-kept-a-joiner-off-duty.md).
 
 ## The problem
 

@@ -77,7 +77,7 @@ Each join lasted 8 to 14 s, so none is a time to duty by the lab's rule. The cer
 
 ## A leader's debt
 
-A node does not read ahead for [a leader whose slices came to nothing](bug-leaders-that-waste-their-turns.md). The debt was paid when the node's own review ended, which for a late node is two seconds after the proposal. It is now paid once the block is here and notarized.
+A node does not read ahead for [a leader whose slices came to nothing](../bugs/joining/bug-leaders-that-waste-their-turns.md). The debt was paid when the node's own review ended, which for a late node is two seconds after the proposal. It is now paid once the block is here and notarized.
 
 The first test of that still failed, and showed a second fault. A leader with two turns in a row, as at an epoch's end, begins the second before the first is notarized. So every node took it for a debtor, and relays held its slices back. The turn under way no longer counts.
 

@@ -93,7 +93,7 @@ that has only a part of the witness is caught by the rule of the half.
 ## What remains
 
 - **Many liars made votes late.** Twenty that are 1 ms away, beside 15 honest peers, get every stripe and every
-  race, and each witness takes 1.03 s. With twelve the slowest took 537 ms. [Racing against a peer drawn at random](bug-many-near-peers-won-every-race.md)
+  race, and each witness takes 1.03 s. With twelve the slowest took 537 ms. [Racing against a peer drawn at random](../bugs/joining/bug-many-near-peers-won-every-race.md)
   has since cured all but the first few.
 - **So do a few on a slow link.** At 100 Mbit/s five liars made 4 witnesses of 12 take over a second, against 0.54 s
   without them. There half of the vote's second goes to the bytes alone, so little is left for finding a liar out and

@@ -71,7 +71,7 @@ Nearly all of the 40 blocks that we looked at there ended on a whole batch or at
 
 ## What failed, and what was not built
 
-- **Credit for one block let liars delay a busy node:** with 16 of them the worst wait was 4.4 s, and [the test](bug-claimed-backlogs-held-the-credit.md) allows 3. The second block's credit had been slack.
+- **Credit for one block let liars delay a busy node:** with 16 of them the worst wait was 4.4 s, and [the test](../bugs/mempool/bug-claimed-backlogs-held-the-credit.md) allows 3. The second block's credit had been slack.
   Doubling only the earned part gave 4.3 s, doubling only its growth 3.6, and doubling both 2.8, which we kept. Sending at once after an answer with new credit gave 4.7.
 - **Charging a peer's credit for its copies** (the commit "mempool: copies cost their lane credit and weight", reverted) brought the halt of 45 s from 6.4 copies to 4.3, or to 4.4 where copies also cost weight. But leaders then ran dry, and the longest wait rose to 50.2 and 47.9 s.
   A copy costs its bytes and two hashes, and no signature, so a full block is worth more. We had expected that taking the weight from lanes of copies would leave one winner. By itself it gained nothing.

@@ -25,7 +25,7 @@ Refusing at once failed a test that sends as soon as its node is up, as a user's
 ## Stopping
 
 The node goes on voting and following until its outbox is empty. In three stops that we timed, that took 0.2 to 1.0 s. Only finality shows that a transfer is safe, and only waiting helps one whose earlier nonce is at another node.
-For a halt or a backlog it also uses [the call by which peers adopt transfers](bug-adopting-junk.md), which `728ee5cb` answers too. With three of four validators on that build, the nine restarts also left nobody stuck.
+For a halt or a backlog it also uses [the call by which peers adopt transfers](../bugs/mempool/bug-adopting-junk.md), which `728ee5cb` answers too. With three of four validators on that build, the nine restarts also left nobody stuck.
 
 A peer adopts at most 4,096, and only those that apply. So behind a long backlog, or behind a gap in a halt, the rest is forgotten as in a crash, and the log says how many.
 Saving the outbox to the disk would cover a restart, but no node that is retired, and it would bring back days-old payments. It was not built.

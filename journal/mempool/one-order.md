@@ -88,8 +88,8 @@ admitting 433 and 492 before, 510 and 421 now; taking 67 and 65, 77 and 55; sett
 ## What it costs
 
 - **A `pending` transfer can be evicted** if it is behind a gap. With the design, every run ended with all paid.
-- **Senders that a node has never seen cost one wasted turn** if their nonces come out of order. With all nonces of the first 20 s sent backwards, the worst 30 blocks held 87%. The node now [reads ahead once that has happened](bug-the-front-of-a-queue-was-blocked.md).
-- **A sender can keep an old place** with a later nonce that it leaves waiting. That passes only clients behind its own address, and [now only for 16 nonces](bug-the-front-of-a-queue-was-blocked.md).
+- **Senders that a node has never seen cost one wasted turn** if their nonces come out of order. With all nonces of the first 20 s sent backwards, the worst 30 blocks held 87%. The node now [reads ahead once that has happened](../bugs/mempool/bug-the-front-of-a-queue-was-blocked.md).
+- **A sender can keep an old place** with a later nonce that it leaves waiting. That passes only clients behind its own address, and [now only for 16 nonces](../bugs/mempool/bug-the-front-of-a-queue-was-blocked.md).
 - Junk behind gaps from a funded sender can have mixed batches from its own address refused, for up to 600 blocks.
 
 ## A passed rival returns

@@ -105,7 +105,7 @@ other three to its last link.
 | Refuses connections | 2.4 s | 3.5 s | 6.2 s |
 | Drops them, as a firewall does | 2.6 s | 20.5 s | 26.2 s |
 
-The second is slow because the peers spend most of their time in dials that hang, and refuse its calls meanwhile. They [now hold those calls](bug-port-that-drops-calls.md).
+The second is slow because the peers spend most of their time in dials that hang, and refuse its calls meanwhile. They [now hold those calls](../bugs/network/bug-port-that-drops-calls.md).
 
 ## Noticing a dead connection
 

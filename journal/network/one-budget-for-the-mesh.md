@@ -11,7 +11,7 @@ Code: `crates/consensus/src/transport/backlog.rs`.
 Each peer could have two blocks of the largest size queued, 19 MB, and as much waiting to be sent to it. Reading the code for this change showed two more places that nothing counted: a message that is still arriving,
 of up to 9.4 MB, and the encrypted copy of what is being written.
 
-[An earlier try](bug-one-validator-pinned-quic-memory.md) at one total failed, since liars filled it and an honest validator's block was dropped. Evicting whoever holds most fails too: 99 liars hold 2.7 MB each, and the honest block is the largest.
+[An earlier try](../bugs/network/bug-one-validator-pinned-quic-memory.md) at one total failed, since liars filled it and an honest validator's block was dropped. Evicting whoever holds most fails too: 99 liars hold 2.7 MB each, and the honest block is the largest.
 
 ## What tells them apart
 

@@ -37,5 +37,5 @@ connections that brought under 32 KB. A badly jammed link still sets it off at t
 
 ## BBR
 
-[An earlier entry](bug-mesh-without-bbr.md) held that the mesh cannot choose its congestion control. It can, since the library takes its sockets
+[An earlier entry](../bugs/network/bug-mesh-without-bbr.md) held that the mesh cannot choose its congestion control. It can, since the library takes its sockets
 through a trait. The host's default no longer matters, and the warning about it is gone.

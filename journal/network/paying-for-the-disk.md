@@ -47,5 +47,5 @@ so a busy machine does not raise the charge.
 
 ## What remains
 
-- Validators, subtrees and searches by hash were not charged. [They are now](bug-validator-took-the-disks.md).
+- Validators, subtrees and searches by hash were not charged. [They are now](../bugs/network/bug-validator-took-the-disks.md).
 - It was measured on an emulated disk with one queue, and not on a real one at 1.5 billion accounts.

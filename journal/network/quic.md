@@ -96,6 +96,6 @@ The fill's rate hardly follows the loss, so the cores probably bound it, as they
 
 - Followers stay on TCP, so they need their peers to have BBR where packets are lost. A stranger's QUIC would need a limit on packets and on memory.
 - Nothing tells an operator that UDP is blocked, except the debug log.
-- A validator that floods UDP shares one thread with the others' votes. [Datagrams](bug-datagrams-had-no-rate.md) have since got a rate.
+- A validator that floods UDP shares one thread with the others' votes. [Datagrams](../bugs/network/bug-datagrams-had-no-rate.md) have since got a rate.
 - The simulator gives no UDP sockets, so it tests only the fallback. Fault scenarios reach QUIC only with `--set links.mtu=1500`.
 - A lost packet still costs its message a round trip. [Parity](parity.md) has since saved that.

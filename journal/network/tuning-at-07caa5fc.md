@@ -290,7 +290,7 @@ eight blocks. They are 256 at most, and take at most every second place in a cal
 
 For 3,600 blocks after about 1,024 transfers were parked within four, a node with several clients forwards only a
 *window* of each address's transfers. That is an equal part of 256, and eight times the most that one recent block made
-final of that address's. The rest [wait in the outbox](../mempool/bug-junk-delays-other-clients.md), and count as no
+final of that address's. The rest [wait in the outbox](../bugs/mempool/bug-junk-delays-other-clients.md), and count as no
 backlog. While they fill half of the pool, a batch that exceeds its window gets 429.
 
 ## What an asker does

@@ -72,7 +72,7 @@ Now an offer also says which blocks are in the node's own archive, and only thos
 | Option | Verdict |
 |---|---|
 | Count folders as none | Chosen. The price: a node that keeps blocks which others have only in folders is never `safe-to-wipe`, until it too has `history_blocks` |
-| Count all folders together as one | Written, and dropped before it ran. [A pass over a folder](bug-rot-in-old-backups.md) takes half the chain's age, and none runs once backups to it have ended |
+| Count all folders together as one | Written, and dropped before it ran. [A pass over a folder](../bugs/operating/bug-rot-in-old-backups.md) takes half the chain's age, and none runs once backups to it have ended |
 | Have offers name their folder | Not built. It does nothing for rot |
 | Lock the folder | Not built. Over NFS that needs write access, which a node need not have |
 

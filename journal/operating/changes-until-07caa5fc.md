@@ -222,10 +222,10 @@ others.
   memory. Views now [slow down](../../docs/consensus.md#a-long-halt) while nothing becomes final, and go on within seconds when
   a congested network clears.
 - One client's junk delayed a node's other clients for as long as it was sent, and passed for a backlog. After the first
-  wave, a node now [holds it back](../mempool/bug-junk-delays-other-clients.md), unless its address also sends many valid
+  wave, a node now [holds it back](../bugs/mempool/bug-junk-delays-other-clients.md), unless its address also sends many valid
   transfers.
-- Sending the earlier of two parked transfers with one nonce again [made the later final](../mempool/bug-the-later-rival-won.md).
-- A valid transfer could [stay parked](../mempool/bug-valid-transfers-stayed-parked.md): behind others with its nonce, after a
+- Sending the earlier of two parked transfers with one nonce again [made the later final](../bugs/mempool/bug-the-later-rival-won.md).
+- A valid transfer could [stay parked](../bugs/mempool/bug-valid-transfers-stayed-parked.md): behind others with its nonce, after a
   jump, or after somebody else had made its recipient's account.
 - After a restart on busy cores, a node could take over 5 s to find its transfers again.
 - A liar that showed a final header and kept its block halted the chain, and so could a power cut at the end of an epoch.

@@ -8,10 +8,10 @@
 
 | Kept for that build | What it allowed |
 |---|---|
-| [Passes without a date](../network/bug-a-copied-pass-counted-for-ever.md), and a call to find out which kind a peer takes | A copied pass counted for as long as its validator ran that build |
-| [A guess at what such a peer keeps](../recovery/bug-earlier-peers-counted-by-their-word.md), from three other services | Copies in the status that no gate would count |
-| `kestrel wait` judged for a node that has no `/v1/leave` | Two such nodes passed together unless one command named both. None could [rehearse](bug-margin-counts-a-liar.md) |
-| [Files of a change without a notice](bug-change-without-a-notice.md) | A newcomer that nobody could reach halted the chain |
+| [Passes without a date](../bugs/network/bug-a-copied-pass-counted-for-ever.md), and a call to find out which kind a peer takes | A copied pass counted for as long as its validator ran that build |
+| [A guess at what such a peer keeps](../bugs/recovery/bug-earlier-peers-counted-by-their-word.md), from three other services | Copies in the status that no gate would count |
+| `kestrel wait` judged for a node that has no `/v1/leave` | Two such nodes passed together unless one command named both. None could [rehearse](../bugs/operating/bug-margin-counts-a-liar.md) |
+| [Files of a change without a notice](../bugs/operating/bug-change-without-a-notice.md) | A newcomer that nobody could reach halted the chain |
 
 ## How each is recognized
 

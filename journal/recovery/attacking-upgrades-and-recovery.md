@@ -159,7 +159,7 @@ We read these for an attack and found none.
   old.
 - **A validator archives only an unbroken run of blocks below the tip.** If every voter of a block also missed a later
   one, or was away until later ones were final, and only liars saw it become final, the block can still be lost. This is
-  reasoned. It has [since been shown, and fixed](../consensus/bug-voted-blocks-deleted.md).
+  reasoned. It has [since been shown, and fixed](../bugs/consensus/bug-voted-blocks-deleted.md).
 - **An incomplete validator jumps without asking**, even if it lacks a single cell. If no honest validator is complete,
   state can still be lost.
 - **A switch needs only a quorum to be ready.** If f of those lie, and f honest validators are left behind, the liars

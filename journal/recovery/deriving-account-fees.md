@@ -94,7 +94,7 @@ All but the last were only reasoned.
 The fee is due if the recipient's balance and nonce are both 0, whether or not the trie has its key. That is just what a later copy shows once the transfers are taken off, so no answer is in doubt
 and nothing is guessed. An account that was emptied has a nonce, so only those of an older genesis are affected. The price is one fee for each, which its first payer did not owe before.
 
-Execution and the roll ask the chain for the protocol of each block. The clients reckon with the fee under either protocol, as [the mempool once did](../mempool/bug-empty-account-needed-the-fee.md). That is never too little, so nothing that they
+Execution and the roll ask the chain for the protocol of each block. The clients reckon with the fee under either protocol, as [the mempool once did](../bugs/mempool/bug-empty-account-needed-the-fee.md). That is never too little, so nothing that they
 sign just before the switch lacks funds after it.
 
 `from_protocol_2_on_a_roll_needs_no_older_piece_of_an_empty_account` is the example above, with 2,000 accounts. Under the old rule it was still at work when we stopped it after 150 s.
@@ -128,7 +128,7 @@ The tests of the leader and of the voter failed without their parts too. From se
 
 The blocks that `385e602` made cannot change, so the older pieces and the guesses stay for them. **That case is within the fault model,** and no build can close it.
 A node seals whatever height it has at its upgrade. So it takes a piece from below such a block, as of a node that was behind then, and the loss of every newer copy of that range.
-If any of that build's blocks above the piece paid an empty account, the later payments to empty accounts are in doubt again too. [If none did](bug-roll-ran-out-of-guesses.md), the roll succeeds.
+If any of that build's blocks above the piece paid an empty account, the later payments to empty accounts are in doubt again too. [If none did](../bugs/recovery/bug-roll-ran-out-of-guesses.md), the roll succeeds.
 
 With 40 doubts in a hole of 300,000 accounts, the guesses reach about three empty accounts (reasoned). If a range's last copy is from before the upgrade, its senders paid more than that between the two,
 and no disk has a piece of those from before their payments, the node names the payers' keys as missing, and deletes

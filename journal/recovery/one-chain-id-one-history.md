@@ -7,7 +7,7 @@
 `db restore --abandon-above` let a chain go on from a backup's height under its old id. So did the recipe that removed the marks `blank`. The blocks that were taken back kept their true
 certificates, and their transfers stayed valid. Nodes and clients each had to guess which of two certified histories was the live one, and a round of fixes only narrowed the cases:
 
-- A missed validator handed its blocks to the restored ones, which exited with 3, and a follower was drawn back ([the attempts](../chain/bug-member-current-on-abandoned-blocks.md)).
+- A missed validator handed its blocks to the restored ones, which exited with 3, and a follower was drawn back ([the attempts](../bugs/chain/bug-member-current-on-abandoned-blocks.md)).
 - A liar passed a height that was taken back off as the newest.
 - Payers paid twice, or called such a payment final.
 

@@ -52,4 +52,4 @@ The seeds 101 to 130 all passed, three at a time on five busy cores. They drew 4
 
 The states had 5,000 accounts, so this says nothing of the time to read a large disk. In one run beside nodes of `441817a2`, five replacements of either build all ended, with 11 to 12 s for `safe-to-wipe`.
 
-At first any two nodes counted once they had sent each block, but [liars can delete what they have shown](bug-liars-delete-what-they-showed.md). Since then, nodes also [take turns](bug-two-operators-passed-a-gate.md) at the gates, and peers of an earlier build [no longer count](bug-earlier-peers-counted-by-their-word.md).
+At first any two nodes counted once they had sent each block, but [liars can delete what they have shown](../bugs/recovery/bug-liars-delete-what-they-showed.md). Since then, nodes also [take turns](../bugs/recovery/bug-two-operators-passed-a-gate.md) at the gates, and peers of an earlier build [no longer count](../bugs/recovery/bug-earlier-peers-counted-by-their-word.md).

@@ -15,7 +15,7 @@ therefore came long before the node held anything. Three ways to replace all val
 | The first vote | Each of four nodes was left with 0.1 to 9% of the state, in three runs of three |
 | `complete`, as the README advised | The state survived. Blocks 1 to 419 of about 520 were on no node, in two runs of two |
 
-[The earlier answer](bug-validators-wiped-in-turn.md) was an alert, and an assumption that put this outside the promises.
+[The earlier answer](../bugs/recovery/bug-validators-wiped-in-turn.md) was an alert, and an assumption that put this outside the promises.
 
 ## The options
 

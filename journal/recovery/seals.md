@@ -93,4 +93,4 @@ makes about 80 ms a range. At full load a merge replaces about one range a block
 - Frames that only the page cache still has are not saved, and no parity mends a slice. Either now costs holes, which peers or the pieces fill.
 - Only pieces, segments and outlines are checked on the device. A cell that no piece has yet is checked through the page cache.
 - The range in which a fill stands is not sealed until it is complete, or the fill has stood still.
-- The check on a file system without direct reads drops the file from the cache and reads it again. [That could lose the last good copy](bug-check-dropped-the-last-copy.md).
+- The check on a file system without direct reads drops the file from the cache and reads it again. [That could lose the last good copy](../bugs/recovery/bug-check-dropped-the-last-copy.md).

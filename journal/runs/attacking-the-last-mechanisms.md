@@ -27,7 +27,7 @@
 `385e602` made a chain with an account fee and 200 empty accounts, and this build ran it. Payments to them in blocks 18 and 19 cost no account fee, and those from the switch at 20 on did.
 A follower that was stopped from the start until block 24 replayed to the same balance. A restore rolled a piece of height 0 over 25 blocks, with 108 such payments, and all nodes were complete after a kill.
 
-Before the switch, `send` refused a valid payment whose sender did not hold the fee. The mempool and both clients know only the newer rule. That costs time. [The mempool was mended later](../mempool/bug-empty-account-needed-the-fee.md).
+Before the switch, `send` refused a valid payment whose sender did not hold the fee. The mempool and both clients know only the newer rule. That costs time. [The mempool was mended later](../bugs/mempool/bug-empty-account-needed-the-fee.md).
 
 ## The operators' old reports
 

@@ -155,9 +155,9 @@ each, at a load average of 47 to 60. With only the 1,000 honest transfers a seco
   an eighth of an equal share.
 - **New junk that is sent to a node's API** queues ahead of that node's honest transfers until it is parked. Half a
   megabyte a second from one address delayed those by [6 s at the median](../chain/attacking-freshness.md), and 43 MB at
-  once delayed one by [7 s](../mempool/bug-waking-parked-junk.md). This is [a known issue](../../docs/known-issues.md#known-issues). A
+  once delayed one by [7 s](../bugs/mempool/bug-waking-parked-junk.md). This is [a known issue](../../docs/known-issues.md#known-issues). A
   client with at most 16 transfers waiting passes most of the junk of a few addresses. After the first wave, the node
-  [forwards little](../mempool/bug-junk-delays-other-clients.md) for an hour from addresses whose transfers do not become
+  [forwards little](../bugs/mempool/bug-junk-delays-other-clients.md) for an hour from addresses whose transfers do not become
   final. That also slows a sudden burst of honest ones by two rounds of forwarding. An address that mixes its junk with
   100 valid transfers a second gets past that, and delayed the others by 12 to 17 s, again and again.
   Whoever has the funds for them can also have any node [adopt](../../docs/network.md#the-services-carry-and-adopt) thousands of
@@ -223,7 +223,7 @@ each, at a load average of 47 to 60. With only the 1,000 honest transfers a seco
 - **Polls for the newest block can be made more expensive.** A stranger that fills a node's places for polls makes it
   send 256 replies twice a second. Each has 8 KB, plus 53 bytes for each validator. With 256 addresses the stranger can
   take all the places, and followers must then use another relay. The API has [as many places of its
-  own](../network/bug-clients-took-followers-places.md), and a flood at both doubles the number and nearly the size of the
+  own](../bugs/network/bug-clients-took-followers-places.md), and a flood at both doubles the number and nearly the size of the
   replies. If a proxy gives its clients one address, a flood through it can hold up `kestrel balance`.
   If a third of 300 validators all claim to be
   aggregators, a validator may have to check the signatures of about 35 false replies in each step of its search. We

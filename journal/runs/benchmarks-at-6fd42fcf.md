@@ -90,7 +90,7 @@ on `duty`, which allows no node a single late vote.
 |---|---|---|
 | The state | 37 bytes an account on the wire, and 38 on disk | 20 million to 1.5 billion accounts |
 | A full validator at the test size | 0.27 to 0.30 cores, and 1 GB of heap | 16 machines, `1f7f862` |
-| A full validator at the real size | 1.4 to 2.5 hyperthreads, and 8.3 to 9.1 GB of heap, with [a leak](../state/bug-first-version-held.md) that is fixed since | 16 and 21 machines |
+| A full validator at the real size | 1.4 to 2.5 hyperthreads, and 8.3 to 9.1 GB of heap, with [a leak](../bugs/state/bug-first-version-held.md) that is fixed since | 16 and 21 machines |
 | [Sealing](../recovery/seals.md), on top of that | 30 to 36 ms of CPU a block | The test size |
 | A joiner's paths for one block of 30,000 keys | About 9 MB | A simulation of 1.5 billion accounts |
 | [The fill](../joining/fill-as-flat-leaves.md), without the network | 6 to 8.5 ms of CPU a MB, and 1.1 on the server. At the real size, one joiner on 8 cores took 19, and reached 192 MB a second | `kestrel-lab bench state`, and one machine |

@@ -177,7 +177,7 @@ at the joiners' own site answer them in 2 ms, so those joiners have an easier ti
   complete. The lab's record ended 2 s before that log line, so that node was not audited. The independent checker did
   not judge this run, because it ran out of memory. Every vote of both was on time. Over the run's 14 minutes, **the
   validators' heaps peaked at 10.3 to 10.5 GB** on six of the seven, which is more than in the shorter runs. The likely
-  cause is [a leak that has since been fixed](../state/bug-first-version-held.md), which all heaps of full nodes from
+  cause is [a leak that has since been fixed](../bugs/state/bug-first-version-held.md), which all heaps of full nodes from
   `e451538` on include.
 - Earlier, at `0abb99d`, a validator that was stopped for 60 s was on duty after 2.2 s, and complete after 25 s for
   71 MB. At `fed2ea3` it took 35 s and 198 MB.

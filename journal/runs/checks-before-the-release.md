@@ -22,7 +22,7 @@ So the node that was asked could choose them, and the mesh would then refuse the
 Putting them into the chain id would have broken the earlier TypeScript client on new chains.
 
 **A joiner's first restart synced the whole file system.** A blank node's state got the file that names its chain only at the second start, and so passed for
-[a copy](../recovery/bug-copy-never-synced.md). That waits for every other program's writes: in the hour's run, such a restart took 27 s to its first answer.
+[a copy](../bugs/recovery/bug-copy-never-synced.md). That waits for every other program's writes: in the hour's run, such a restart took 27 s to its first answer.
 The folder is now named before the start is stamped. Our first fix kept the new folder's own name from being synced, which an existing test caught.
 The lab's emulated power cuts hard-link a node's files, and that also makes them look new, so such runs still depend on a quiet disk.
 

@@ -14,8 +14,8 @@ An independent review (a model) had numbered the faults W1 to W32.
 | [Every payment has a name](../clients/every-payment-has-a-name.md) | W6 |
 | [The mark in memory](../consensus/mark-in-memory.md) | W19 to W21, and W16 until a reboot |
 | [Terms](../consensus/terms.md) | W22. The model shows that W25 was no bug |
-| [Gates](../recovery/replacing-machines.md), [keepers](../recovery/bug-liars-delete-what-they-showed.md) and [the rehearsal](../operating/bug-margin-counts-a-liar.md) | W1, W4, and W18 for a liar that withholds its votes from all |
-| [Backups without slack](../operating/bug-backup-ended-below-the-state.md) | W23, W24 |
+| [Gates](../recovery/replacing-machines.md), [keepers](../bugs/recovery/bug-liars-delete-what-they-showed.md) and [the rehearsal](../bugs/operating/bug-margin-counts-a-liar.md) | W1, W4, and W18 for a liar that withholds its votes from all |
+| [Backups without slack](../bugs/operating/bug-backup-ended-below-the-state.md) | W23, W24 |
 | [The exchange's books](../clients/books-across-a-refounding.md), and [the time in a request](../clients/clients-send-their-time.md) | W13, and W17 for requests that have it |
 
 W10 has no fix, and W30 was no bug.
@@ -26,10 +26,10 @@ Each had 30 minutes on real processes, with the promises and the manual. Each th
 
 | Subject | Found | Open |
 |---|--:|---|
-| [Payers and clients](../clients/bugs-a-tester-found-in-paying.md) | 10 | none |
-| [Refounding, backups and gates](../recovery/bugs-a-tester-found-in-refounding.md) | 6 | KI70 |
-| [Marks and terms](../consensus/bug-stale-marks-and-images.md) | 7 | KI68, KI69 |
-| [The mempool](../mempool/bug-the-front-of-a-queue-was-blocked.md) | 6 | KI64, KI65, KI71 |
+| [Payers and clients](../bugs/clients/bugs-a-tester-found-in-paying.md) | 10 | none |
+| [Refounding, backups and gates](../bugs/recovery/bugs-a-tester-found-in-refounding.md) | 6 | KI70 |
+| [Marks and terms](../bugs/consensus/bug-stale-marks-and-images.md) | 7 | KI68, KI69 |
+| [The mempool](../bugs/mempool/bug-the-front-of-a-queue-was-blocked.md) | 6 | KI64, KI65, KI71 |
 
 Each new mechanism had passed its author's tests. The worst finds were three forks, two double payments, a success without a payment, and payments that stayed stuck for good.
 

@@ -35,7 +35,7 @@ Someone who wrote none of the node drew the seed and judged the records. Each ru
 |---|---|---|
 | `random-1` | `duty`, 16 times, with up to 18.8 s | Votes of about 1.2 s, in blocks of four times the usual size. The 23 nodes never got over three cores in all, and 30 to 40 of their threads were waiting for one |
 | `random-12` | `duty`, 5 times, with up to 18.1 s | The same, with 60 to 80 threads waiting |
-| `random-40` | `true-margin`, in 7 statuses | For moments one validator of 22 was counted as missing although it voted. Here too 23 nodes shared three cores, with about 80 threads waiting. [The cause](../network/bug-clock-ahead-for-a-moment.md) has since been fixed |
+| `random-40` | `true-margin`, in 7 statuses | For moments one validator of 22 was counted as missing although it voted. Here too 23 nodes shared three cores, with about 80 threads waiting. [The cause](../bugs/network/bug-clock-ahead-for-a-moment.md) has since been fixed |
 | `random-20` | `duty`, once, with 30.1 s | A vote of 1.84 s waited 1.2 s for the pieces of a block of four times the usual size, beside two leaders that flooded hints. The machine was short of cores, but the node's link of 50 Mbit/s may be the cause |
 | `random-33` | `duty`, twice, with up to 16.8 s | Votes of 1.03 and 1.53 s on a block of nearly six times the usual size. The first waited 0.95 s for its pieces, on a link of 50 Mbit/s. **The machine was not short of cores** |
 | `starved-joiner` | `duty`, once, with 30.7 s | A vote of 1.11 s, just after a backlog had raised blocks to 15 times the usual size. Its stages account for only 0.37 s. **The machine was not short of cores**, and the cause is not known |
@@ -71,7 +71,7 @@ The earlier passes had three failures:
 - **A hang of the test of interleavings**, on about one seed in 50. Its one thread waited for a lock that it held itself.
   `8edcba0` leaves out only that step, and the change was reviewed independently.
 - **Seed 426001563 of the interleavings did not end.** The test fed itself with the steps that it inserts whenever the
-  store deletes a file, and the store was not at fault. [The test is mended](../testing/bug-interleavings-feed-themselves.md),
+  store deletes a file, and the store was not at fault. [The test is mended](../bugs/testing/bug-interleavings-feed-themselves.md),
   and the seed passes.
 
 ### Large networks and large states
@@ -114,7 +114,7 @@ Of nine that a later audit planted in `db2b322`, four passed every test.
 
 So the planted bugs are now kept, in [`mutants/`](../../mutants), with at least one for each named promise. `cargo xtask mutants` plants them in the real node
 one at a time, and fails unless the one check that each names catches it. **At `54b5459` all 110 were caught**, 23 by the checker in a fault scenario and the rest by a test.
-**At `59d6e77` there were 151, and an audit found that all were caught.** Of nine more that it planted, [five passed every test](../testing/bug-planted-bugs-unseen.md). Those added since have not been run together. Every promise added since has one, but for
+**At `59d6e77` there were 151, and an audit found that all were caught.** Of nine more that it planted, [five passed every test](../bugs/testing/bug-planted-bugs-unseen.md). Those added since have not been run together. Every promise added since has one, but for
 that about HTTP/2. In the runs before `54b5459`, six were not caught, and their tests were mended. [The journal](../testing/planted-bugs.md) has those, and the survivors of `cargo-mutants`.
 
 On `487d791`, whose defects were real, `joiner-jumps` broke `keeps-state` in 6 of 7 runs, and `power-cuts` in 6 of 6. A record of `power-cuts` also broke `fates`.

@@ -146,6 +146,6 @@ a shorter campaign than the first, most of all for the store and the trie.
 ### After the fixes for the audit
 
 At `015288e` every target was run for 130 s or 10 million inputs, and the store's three decoders for 200 s more. That found
-[only wrong assertions of the targets](../testing/bug-fuzzing-failed-by-chance.md). The saved corpus comes from it.
+[only wrong assertions of the targets](../bugs/testing/bug-fuzzing-failed-by-chance.md). The saved corpus comes from it.
 
 Three small decoders that face peers have no target: the reply to a census, which is JSON, a validator's window, and its keepalives.

@@ -5,7 +5,7 @@
 ## Ten joins with new seeds
 
 A blank validator joined three others with 1.5 billion accounts, mostly computed, at 15,000 transfers a second. Links had a gigabit and round trips of 50 to 150 ms.
-Each join was watched for 45 s, and nodes kept 20 states. The build has [the fix for the late vote](../joining/bug-fill-made-a-vote-late.md), but not its later mend for lossy links.
+Each join was watched for 45 s, and nodes kept 20 states. The build has [the fix for the late vote](../bugs/joining/bug-fill-made-a-vote-late.md), but not its later mend for lossy links.
 
 | Build | Seed | Duty, s | Slowest vote, ms | Fill, MB/s | Finality at p99, ms |
 |---|--:|--:|--:|--:|--:|
@@ -43,7 +43,7 @@ Three of the six runs of `ff385ec5` failed that limit of 98%, and none of the ot
 
 ## Before and after the limits on QUIC
 
-These had five million accounts, and compare `441817a2` with the build that [judges a path by what it delivers](../network/bug-no-way-back-from-bad-udp.md) and limits datagrams, near `3244eefa`.
+These had five million accounts, and compare `441817a2` with the build that [judges a path by what it delivers](../bugs/network/bug-no-way-back-from-bad-udp.md) and limits datagrams, near `3244eefa`.
 
 | | `441817a2` | After |
 |---|---|---|

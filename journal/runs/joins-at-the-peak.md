@@ -13,7 +13,7 @@ The last two had no AVX-512, and we did not record that for the others. **`peak.
 ## The 24 s did not come back
 
 An independent reviewer (a model) had seen a joiner take 24 s at the peak in two of three runs of `728ee5cb`, on a busy host. On a quiet one it took 2.8, 2.1 and 1.9 s, and `e7d7796b` 2.4, 2.1 and 2.9.
-They paid for that with blocks held at 20,000 to 37,000, and carried 31,300 to 38,800 a second. All six runs had a gap of 4.3 to 4.9 s, each [at an epoch's start](../consensus/bug-slices-dropped-before-their-epoch.md).
+They paid for that with blocks held at 20,000 to 37,000, and carried 31,300 to 38,800 a second. All six runs had a gap of 4.3 to 4.9 s, each [at an epoch's start](../bugs/consensus/bug-slices-dropped-before-their-epoch.md).
 
 ## Halfway: `c71380b4`
 

@@ -87,4 +87,4 @@ The hold can only have made that worse, and is reverted. **We have not shown the
 Two more joins logged the fill's pace, and had such a vote too. The window reached 24 MB, stood there for two seconds, and settled at 7 to 10. In the same seconds the fill's share of the cores rose to all of them, and then fell to a tenth.
 So we halved the window when it first met a queue (`57df8ee1`, reverted). It still reached 19 to 21 MB, and **three of four joins still had a vote of 0.7 to 0.8 s.** Each came just after the share had reached 1, which we would look at next, on cores that nothing else uses.
 
-[The cause was found later](../joining/bug-fill-made-a-vote-late.md).
+[The cause was found later](../bugs/joining/bug-fill-made-a-vote-late.md).

@@ -50,7 +50,7 @@ To compare builds in spite of that, the four validators of one network each ran 
 | Change | Gain, µs a transfer | Kept |
 |---|---|---|
 | A joiner follows a block's paths into its cells, and never walks the paths before the block | Storing took 7.1 and 7.8, against 9.4 and 8.5, in `time_blocks --joiner` on one core, alternately | Yes |
-| [A slow fill no longer has all its holes listed](../recovery/bug-slow-fill-listed-every-hole.md) | 4.9 on the one joiner that met it | Yes |
+| [A slow fill no longer has all its holes listed](../bugs/recovery/bug-slow-fill-listed-every-hole.md) | 4.9 on the one joiner that met it | Yes |
 | A block keeps its sorted keys, hashes its addresses on all cores, and executing takes its body's digest from the header | 0.4 in the first profile, all of it on one thread on the way to a vote | Yes |
 | A block waits for its last slices' signatures, and does not check them beside those | **None seen** at a steady load: 3.5 against 3.5. It bounds the work when slices queue, which we did not time | Yes |
 | A reply of one long frame is not copied | At most 0.5 on a joiner by the profile. Not timed by itself | Yes |

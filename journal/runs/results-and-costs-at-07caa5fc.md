@@ -109,5 +109,5 @@ journal](../README.md) has its cost. These are the largest:
 - **Clients behind a proxy share one client's limits**, if the proxy gives them all one address. A node tells clients apart
   only by address, so one of them can then slow the others. [deploy/nginx.conf](../../deploy/nginx.conf) gives each its own.
 - **No node has run for days.** In short runs, an idle validator's resident memory rose by about 1 KB a block while [its
-  live allocations stayed flat](../state/bug-idle-heap.md). That shows no leak, but neither that it levels off.
+  live allocations stayed flat](../bugs/state/bug-idle-heap.md). That shows no leak, but neither that it levels off.
 - **The container files** in `deploy/` have never been built or run.

@@ -90,7 +90,7 @@ Joiners led no block in any peak, since they rest while they fill.
 In the first peak the nodes got 35,000 to 49,000 new ones a second. In the end a million waited in the lab, and 137,000 in the nodes. On one machine the lab has no distance, so it never showed there.
 A request now has room for half a second of its client's load. Up to 16,000 a second nothing changes (`ca2d209c`).
 
-**Then they sent final transfers again, for ever.** With the larger requests, copies queued up and became final before their turn. [Idle nodes refuse those](../mempool/bug-final-batches-refused-as-full.md), and the clients kept trying, with all new transfers behind them.
+**Then they sent final transfers again, for ever.** With the larger requests, copies queued up and became final before their turn. [Idle nodes refuse those](../bugs/mempool/bug-final-batches-refused-as-full.md), and the clients kept trying, with all new transfers behind them.
 The chain made 22 empty blocks, and 238,000 transfers had not become final when the run ended. The clients now drop a copy whose transfer is final (`7e1f5aec`).
 
 So the first two peaks on four cores do not say what the chain carries. We suspect that [the earlier 23,000 a second](where-the-time-goes.md#at-twice-the-load) and the backlog among 300 had a part of this too.

@@ -17,7 +17,7 @@ terms](benchmarks-until-385e602.md#conditions).
 | Disk space | 100 GB for the state, and 190 GB for each day of blocks that you keep | The [runbook](../../docs/runbook.md) says how to limit the history |
 | Disk endurance | About 2 TB of writes a day | The store writes 20 MB for each block, and the block itself has 2.2 MB |
 
-**No heap has been measured at the real size since [a leak was fixed](../state/bug-first-version-held.md).** The peaks
+**No heap has been measured at the real size since [a leak was fixed](../bugs/state/bug-first-version-held.md).** The peaks
 of 8.3 to 10.5 GB in [benchmarks.md](benchmarks-until-385e602.md) come from runs of at most 14 minutes, and include that leak, which
 added about 5 MB a block. The audit of `59d6e77` ran the store alone for 80 minutes, with its accounts, load and memory
 divided by 64. Without the leak, and multiplied by 64, it levelled off at 5.2 GB of heap and 65 GB of disk. At

@@ -7,7 +7,7 @@ The last runs of `cargo xtask test` before these changes failed in one fault sce
 | Commit | Failure | What became of it |
 |---|---|---|
 | `c78d2c3e` | `just-complete`: the chain stood still near height 30 with blocks of about 2,000 transfers, on starved cores | Not reproduced. The rule for a block's size [could not go much below 2,000](../consensus/block-limit.md#the-problem), which fits, and is replaced |
-| `07caa5fc` | `last-holder-rots` broke `keeps-state` | Not reproduced in 16 runs. [Its likely cause](../recovery/bug-mending-from-rotten-peers.md) fetched too much, and lost nothing |
+| `07caa5fc` | `last-holder-rots` broke `keeps-state` | Not reproduced in 16 runs. [Its likely cause](../bugs/recovery/bug-mending-from-rotten-peers.md) fetched too much, and lost nothing |
 
 ## `ccc1104d`
 
@@ -33,6 +33,6 @@ They have not been run. Four validators on one machine [still miss the real size
 
 It took 1,399 s on 24 cores. All 86 fault runs passed, and two stages failed:
 
-- A test of mending failed by chance, which showed [a bug of the fill](../joining/bug-offers-starved-the-sweep.md).
+- A test of mending failed by chance, which showed [a bug of the fill](../bugs/joining/bug-offers-starved-the-sweep.md).
 - The fuzzer `store_frame` found that 109 bytes took 435 KB. The new verifier made room for 64 leaves in each cell, also in empty ones. It now goes by each cell's bytes, and the fuzzer's limit is unchanged.
   A run of `f5e9efc7` failed in the same way, and was stopped after 25 fault runs had passed.

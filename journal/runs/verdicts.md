@@ -229,7 +229,7 @@ repeated since the audit.
 | `f8f446e` | X of the second fixes for the votes, unreadable files and forged histories | **Eight bugs**, six of them new with those fixes. No fork or wrong balance was seen |
 | `56c2ebe` | O, seed `124aa82b`: 571 blocks, 186,865 transfers, 87,932 queries and 126 starts | All 29 held |
 | `56c2ebe` | O with four validators and liars, seed `f97fa14c`: 564 blocks, 199,423 transfers, 57,660 queries and 92 starts | All 29 held. A first start of it was stopped after 108 s to save memory |
-| `f82b641` | F, short, seed `ci` | **23 runs failed** with blocks "stamped in the future". The machine's clock had jumped ahead by 20 to 27 s three times, in all runs at the same moments, and the checker [did not allow for that](../testing/bug-machine-clock-jumps.md) |
+| `f82b641` | F, short, seed `ci` | **23 runs failed** with blocks "stamped in the future". The machine's clock had jumped ahead by 20 to 27 s three times, in all runs at the same moments, and the checker [did not allow for that](../bugs/testing/bug-machine-clock-jumps.md) |
 | `de616d2` | O, seed `1d07c3d8`: 694 blocks, 174,117 transfers, 73,872 queries and 88 starts | All 29 held |
 | `de616d2` | O with four validators and liars, seed `e9c333e0`: 589 blocks, 162,121 transfers, 55,825 queries and 90 starts | All 29 held |
 | `de616d2` | O for 25 minutes, seed `e72cf670` | **The script itself failed** after 324 s, as it shrank a disk. Nothing had broken by then |
@@ -239,7 +239,7 @@ repeated since the audit.
 | `de616d2` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `ce78fb7` | X of the fixes for the votes, and for forged histories | **Two bugs**, both new with the first. One forked the chain |
 | `08149a3` | X of the fixes for rotten logs, rewinds and kept states | **Three bugs** that left accounts unavailable, one of them new with those fixes |
-| `08149a3` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **[`halted-after-a-crash`](../testing/bug-one-peer-stopped-too-early.md) and [`silent-census`](../testing/bug-scenario-ended-before-the-fill.md) failed**, each by a race in its scenario |
+| `08149a3` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **[`halted-after-a-crash`](../bugs/testing/bug-one-peer-stopped-too-early.md) and [`silent-census`](../bugs/testing/bug-scenario-ended-before-the-fill.md) failed**, each by a race in its scenario |
 | `d5b8ab2` | F, runs 37 to 41 of seed `9b224616`, on four cores beside compilers | Four passed. **`random-40` broke `duty`** six times, with up to 10.4 s, while a node's threads waited 12 s for cores in one second. Run 42 was stopped to free its cores, and the rest have not been run |
 | `d5b8ab2` | X of the fixes for the clients | **Three bugs**, one of them new with those fixes. No payment was made twice |
 | `5dba363` | X of the fixes for crashes that left disks blank | **One bug**, after a rollback. 54 new chains with kills and power cuts at their first block all went on |
@@ -247,19 +247,19 @@ repeated since the audit.
 | `1e087c9` | X of the second fixes for the clients and for forged handovers | **One bug**, a false receipt with retired keys, new with those fixes |
 | `2421a22` | O, seed `504efc5f`: 542 blocks, 190,120 transfers, 56,490 queries and 89 starts | All 29 held |
 | `2421a22` | O with four validators and liars, seed `7a9b70c8`: 533 blocks, 172,645 transfers, 56,592 queries and 88 starts | All 29 held |
-| `2421a22` | X of the second fixes for kept states and rotten logs | **It lost accounts** when a state that was put back had rotted, which is [fixed since](../recovery/bug-put-back-state-passed-for-whole.md) |
-| `f233dd6` | X of that fix, and of the last for the clients | **Two bugs.** One [lost accounts after a rewind](../recovery/bug-rewound-state-passed-for-whole.md), which is fixed since |
+| `2421a22` | X of the second fixes for kept states and rotten logs | **It lost accounts** when a state that was put back had rotted, which is [fixed since](../bugs/recovery/bug-put-back-state-passed-for-whole.md) |
+| `f233dd6` | X of that fix, and of the last for the clients | **Two bugs.** One [lost accounts after a rewind](../bugs/recovery/bug-rewound-state-passed-for-whole.md), which is fixed since |
 | `c9fa989` | O, seed `65505e41`: 535 blocks, 185,147 transfers, 56,216 queries and 100 starts | All 29 held |
 | `c9fa989` | O with four validators and liars, seed `08697bd1`: 609 blocks, 187,474 transfers, 61,378 queries and 87 starts | All 29 held |
 | `c9fa989` | O for 25 minutes, seed `6a193cb4`: 1,377 blocks, 463,086 transfers, 132,942 queries and 178 starts | 28 of 29 held. **P19 broke** at one block, with votes of up to 2.9 s. The check itself, and another network on the same cores, stalled in the same seconds |
 | `c9fa989` | X of the core, the clients, the operator's tools and the promises | **Nine new bugs**, among them a fork by a step of the runbook and three halts. Their own random runs showed no wrong answer |
-| `c9fa989` | F, runs 42 to 49 of seed `9b224616`, on six cores of a busy machine | Seven passed. **`random-44` broke `duty`** 12 times, with up to 48 s, while a node's threads waited 18 s for cores in one second. **It also broke `keeps-state`**: after five validators were wiped, one fetched 11.2 MB where 10.1 were enough. [A salvage beside the fill](../recovery/bug-salvage-beside-the-fill.md) fits that, which we did not confirm |
+| `c9fa989` | F, runs 42 to 49 of seed `9b224616`, on six cores of a busy machine | Seven passed. **`random-44` broke `duty`** 12 times, with up to 48 s, while a node's threads waited 18 s for cores in one second. **It also broke `keeps-state`**: after five validators were wiped, one fetched 11.2 MB where 10.1 were enough. [A salvage beside the fill](../bugs/recovery/bug-salvage-beside-the-fill.md) fits that, which we did not confirm |
 | `c9fa989` | F `long-halt` and `silent-census`, timed, on two cores | The second passed. **The first broke `duty`**: one vote of the joiner was 1.5 s late, while a node's threads waited 8 s for cores in one second |
 | `c9fa989` | L, six attacks, on two cores | Five met their limits. **`cold-paths` did not**, with 0.80 blocks a second, while each of its four nodes used up to 0.45 s of CPU a block |
-| `5266189` | X of the fixes for kept states, for blank disks and for the clients | **Three bugs.** One fix cost accounts, and [was undone](../recovery/bug-bad-inode-in-the-state.md) |
+| `5266189` | X of the fixes for kept states, for blank disks and for the clients | **Three bugs.** One fix cost accounts, and [was undone](../bugs/recovery/bug-bad-inode-in-the-state.md) |
 | `c599bf9` | X of the fixes for rotten logs and for the archive | **Two bugs**, and nothing was lost. One return to duty in a random run took 21 s, for no reason that we found |
 | `58598fc` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
-| `58598fc` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **`halted-one-peer` broke `keeps-state`**, since [a salvage ran beside the fill](../recovery/bug-salvage-beside-the-fill.md). **In `stranded-vote-filling` a starved node did not end its fill in 70 s** |
+| `58598fc` | F, short, seed `ci`, on an overloaded machine | 82 of 84 passed. **`halted-one-peer` broke `keeps-state`**, since [a salvage ran beside the fill](../bugs/recovery/bug-salvage-beside-the-fill.md). **In `stranded-vote-filling` a starved node did not end its fill in 70 s** |
 | `edfa07b` | 68 of the planted bugs | 65 were caught. The other three now have tests |
 | `1da3104` | X of the fixes for holes in the state, and for the archive | **Two bugs**, and nothing was lost |
 | `3a19989` | X of the last of those fixes | **One bug**, which kept a validator off duty |
@@ -274,12 +274,12 @@ repeated since the audit.
 | `5a405c8` | T, whole, with the 84 short runs of F | It passed |
 | `5a405c8` | X of the fixes for the clients, the archive, consensus and kept states | **Three small bugs**, all new with those fixes and fixed since, and two more cases that a kept state does not mend. The fix for two jumps after rot could not be confirmed |
 | `5b51f56` | X of the second fixes for `send` and `status` | **Three small bugs**, one of them new with those fixes. No payment was made twice |
-| `4fe157e` | X of the third fixes for `send` | **Two bugs**, both new with those fixes, of which one paid twice. They [were undone](../clients/bug-lost-payment-stayed-in-doubt.md#what-remains) |
+| `4fe157e` | X of the third fixes for `send` | **Two bugs**, both new with those fixes, of which one paid twice. They [were undone](../bugs/clients/bug-lost-payment-stayed-in-doubt.md#what-remains) |
 | `4fe157e` | F with 12 drawn runs, seed `b6401545`: 3,054 blocks, 2,988,355 transfers, 906,098 answers and 627 faults | All passed. In six, `duty` was not asked for a time in which nobody in reach had the state |
 | `5671afa` | O, seed `d474217c`: 536 blocks, 180,750 transfers, 57,498 queries and 97 starts | All 29 held |
 | `5671afa` | O with four validators and liars, seed `e9f6fb74`: 579 blocks, 195,289 transfers, 59,399 queries and 86 starts | All 29 held |
 | `5671afa` | A join from outside, with 3,000 transfers a second | It passed, and the joiner was on duty in 1.9 s |
-| `5671afa` | X of the second fix for empty slots | **One small bug**, which [is open](../chain/bug-rot-in-an-empty-slot.md) |
+| `5671afa` | X of the second fix for empty slots | **One small bug**, which [is open](../bugs/chain/bug-rot-in-an-empty-slot.md) |
 | `5671afa` | O for 25 minutes, seed `8d0ff69e`: 1,362 blocks, 483,660 transfers, 158,162 queries and 218 starts | All 29 held |
 | `5671afa` | L, ten of the smaller attacks, seed `06519ad2` | All met their limits |
 | `5671afa` | The audit's burst of transfers, on two cores | **It failed** at 3,600 transfers a second, which those cores did not carry even before the burst. Its rate is meant to be fitted to the cores, and a second run, at 1,900, passed |
@@ -288,7 +288,7 @@ repeated since the audit.
 | `ae96608` | O, seed `2f96fa6e` | **The script itself failed** after 169 s, as it shrank a disk. With only that step retried, all 29 held over 641 blocks |
 | `ae96608` | X of the core, the clients, the operator's tools, the promises and the last fixes | **Eight new bugs.** Their own random runs showed no wrong answer |
 | `ae96608` | The large model check, and the demo in a fresh clone | Both passed |
-| `ae96608` | 76 of the planted bugs | 75 were caught. **`forged-handover-stays` survived**, since [a later fix covered for it](../chain/bug-forged-handovers-with-the-fill-off.md) |
+| `ae96608` | 76 of the planted bugs | 75 were caught. **`forged-handover-stays` survived**, since [a later fix covered for it](../bugs/chain/bug-forged-handovers-with-the-fill-off.md) |
 | `76cbef9` | X of the fixes for the clients, the operator's tools and kept states | **Two bugs**, both new with those fixes and fixed since |
 | `76cbef9` | L `rough`, with 13 validators | Its results were lost unread |
 | `b36ccc5` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
@@ -296,15 +296,15 @@ repeated since the audit.
 | `69bfe69` | F, timed, six named scenarios and one drawn run | All passed |
 | `69bfe69` | X of the core, the clients, the operator's tools, the mending and the scrub | **Seven bugs.** One was new with the scrub's fix, and is fixed since. The others are fixed since, in part or whole |
 | `cf9b86c` | X of the five fixes since `69bfe69` | No bug |
-| `a284931` | T | **It failed.** Of the 84 short runs of F, **`only-complete-node-jumps` and `short-history` broke `keeps-state`**, with 209.7 MB against 201.0, and 23.4 against 21.0. [A salvage fetched each account up to four times](../recovery/bug-salvage-fetched-accounts-many-times.md), which is fixed since |
-| `3c7d676` | F with 12 drawn runs, seed `3995da38`, beside other work | Ten passed. **`random-3` broke `duty`** twice, with up to 17.9 s. **`random-4` broke `keeps-state`**: a node went from 4.8% of the state to none. In the first, no honest node's present disk had ever held the whole state, so [the checker was wrong to ask for `duty`](../testing/bug-rotten-disk-counted-as-whole.md), and the same record now passes. The second was [a jump over one block](../joining/bug-jump-over-one-block.md), which lost nothing on the disk, and is fixed |
-| `3480557` | T | **It failed.** Of the 84 short runs of F, **`power-cut-and-rot` broke `true-complete`**, since [its audit came before a node had met its damage](../testing/bug-audit-before-the-damage-was-met.md) |
+| `a284931` | T | **It failed.** Of the 84 short runs of F, **`only-complete-node-jumps` and `short-history` broke `keeps-state`**, with 209.7 MB against 201.0, and 23.4 against 21.0. [A salvage fetched each account up to four times](../bugs/recovery/bug-salvage-fetched-accounts-many-times.md), which is fixed since |
+| `3c7d676` | F with 12 drawn runs, seed `3995da38`, beside other work | Ten passed. **`random-3` broke `duty`** twice, with up to 17.9 s. **`random-4` broke `keeps-state`**: a node went from 4.8% of the state to none. In the first, no honest node's present disk had ever held the whole state, so [the checker was wrong to ask for `duty`](../bugs/testing/bug-rotten-disk-counted-as-whole.md), and the same record now passes. The second was [a jump over one block](../bugs/joining/bug-jump-over-one-block.md), which lost nothing on the disk, and is fixed |
+| `3480557` | T | **It failed.** Of the 84 short runs of F, **`power-cut-and-rot` broke `true-complete`**, since [its audit came before a node had met its damage](../bugs/testing/bug-audit-before-the-damage-was-met.md) |
 | `3c7d676`, `efaab81` | X of the fixes for the page cache, `send`, the operator's tools and rot after a jump | **Eight bugs.** One was new with the fix for the cache, and lost every account. They are fixed since, in part or whole |
 | `bfc7f81` | O in its three forms, seeds `0f890e0b`, `762108b5` and `a0335b66`: 569, 1,369 and 538 blocks | All 29 held in each. So they did in six more runs with power cuts, frozen disks, rot and a halt of 11 minutes, whose signatures were verified too |
 | `bfc7f81` | X of the core, the clients, the operator's tools and the promises | **Four new bugs**: three losses of accounts after rot in a log that was partly cached, and a halt after rotations of keys. **Five known ones showed again**, among them a wrong receipt and `short-history`'s surplus, which are both fixed since |
 | `d95ecf9` | X of the fixes for `send` | **Two bugs**, one of them new with those fixes. In each, following an error's advice paid twice. Both are fixed since |
 | `8c2b4f2` | X of the fixes for `send`, `db verify`, a jump over one block and the rotation of keys | **One bug**, a second case of that rotation, which is fixed since |
-| `e9088f0` | X of the fixes for the salvage and for a log that is partly cached | **One bug**, which [lost every account](../recovery/bug-start-built-on-a-cached-end.md) after rot and a reboot, and is fixed since. 45 pairs of runs with damaged disks ended as they did before the salvage's fix |
+| `e9088f0` | X of the fixes for the salvage and for a log that is partly cached | **One bug**, which [lost every account](../bugs/recovery/bug-start-built-on-a-cached-end.md) after rot and a reboot, and is fixed since. 45 pairs of runs with damaged disks ended as they did before the salvage's fix |
 | `c1ba498` | The audit's burst of transfers, at 3,600 a second | It passed, with 1.14 times the load carried afterwards |
 | `e9088f0` | T, whole, with the 84 short runs of F | It passed |
 | `c1ba498` | L `rough`, with 13 validators, seeds `7108ff7a`, `ad1b300a`, `e02990e6`, `e8bd5085` and `d626e988` | All five met their limit, with duty within 2.9 s of a quorum |
@@ -312,19 +312,19 @@ repeated since the audit.
 | `0c8cf6a` | O with four validators and liars, seed `d12371a7`: 552 blocks, 209,394 transfers, 58,600 queries and 90 starts | All 29 held |
 | `0c8cf6a` | O for 25 minutes, seed `07958303` | **The script itself failed** after 725 s, as it shrank a disk. Nothing had broken in the 670 blocks by then |
 | `0c8cf6a` | F with 12 drawn runs, seed `b7e96c86` | All passed. In six, `duty` was not asked for a time in which nobody in reach had the state |
-| `0c8cf6a` | X of the last fixes for the log's end and for the rotation of keys | **Two bugs**, neither new with those fixes, of which one [lost accounts](../recovery/bug-cached-frames-vouched-for-a-torn-one.md) after a kill and rot. Both are fixed since. In 1 of 718 random trials, with two damaged segments, an opening left fewer accounts than a reboot, and we did not find out why |
+| `0c8cf6a` | X of the last fixes for the log's end and for the rotation of keys | **Two bugs**, neither new with those fixes, of which one [lost accounts](../bugs/recovery/bug-cached-frames-vouched-for-a-torn-one.md) after a kill and rot. Both are fixed since. In 1 of 718 random trials, with two damaged segments, an opening left fewer accounts than a reboot, and we did not find out why |
 | `0c8cf6a` | L `join`, three times | All [met their limits](benchmarks-until-385e602.md#one-joiner-before-and-after-the-fixes-for-the-audit) |
 | `0c8cf6a` | 58 of the planted bugs, among them all that are new since `ae96608` | 57 were caught. **`start-skips-without-asking` survived**, since its scenario catches it only by chance. It now has a test of its own |
 | `5468028` | X of the last two fixes | **Two bugs**: a second case of that loss after a kill and rot, and a lesser one that was new with its fix. Both are fixed since |
 | `5468028` | O in its three forms, seeds `304c8e9b`, `51742985` and `f5bb07ea`: 568, 1,257 and 607 blocks | All 29 held in each |
-| `906ffbe`, `3cab3d7` | X of the fixes for those two bugs | **Three more cases**, which [are open](../recovery/bug-cached-frames-vouched-for-a-torn-one.md#what-remains). In 15 of about 1,390 random trials of rot, an opening left fewer accounts than a reboot |
+| `906ffbe`, `3cab3d7` | X of the fixes for those two bugs | **Three more cases**, which [are open](../bugs/recovery/bug-cached-frames-vouched-for-a-torn-one.md#what-remains). In 15 of about 1,390 random trials of rot, an opening left fewer accounts than a reboot |
 
 **What `damage-0` of the seed `third` showed.** Four validators, with no liar among them, lost power, and then each lost
 4 to 12 KB of its cells and of its log at a place of its own. That cost one of them its only run. The second lacked 1%
 of the state at height 24. The other two had fallen back to height 20, and could not confirm eight of the 256 ranges of
 keys there. The chain halted for 62 s. Those two then jumped, and all four stayed at 99.98% until the run ended 85 s
 later. We infer that the missing cells had changed in blocks 21 to 24, so that the disks together could still have
-rebuilt them. [A node now does that](../recovery/bug-changed-cells-lost-after-a-jump.md).
+rebuilt them. [A node now does that](../bugs/recovery/bug-changed-cells-lost-after-a-jump.md).
 
 ## How the promises have changed since
 

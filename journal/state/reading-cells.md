@@ -61,7 +61,7 @@ is ENODATA. With that error injected into one sector, a node retried one block f
 even across a restart, and said that it was complete and voting. Now:
 
 - ENODATA, EILSEQ, EBADMSG and EUCLEAN mark the cell as missing, and it is fetched again from peers. Since [a later
-  fix](../recovery/bug-outage-taken-for-lost-state.md), these and EIO do so only if they repeat while the rest of the disk works.
+  fix](../bugs/recovery/bug-outage-taken-for-lost-state.md), these and EIO do so only if they repeat while the rest of the disk works.
 - Any other error fails only that read. The store remembers the read, and repeats it in the background until it works.
   After 10 s the node ends, and names the file and the error. Counting failures in the loop that applies blocks would
   have missed a cell that only queries, peers or the scan ask for.

@@ -67,4 +67,4 @@ That has not been built. `a_node_whose_state_cannot_be_written_for_long_stays_on
 
 We tried bounding the queue by its bytes alone, with that test's light load and all writes held. With the default memory the node still kept up after 104 unwritten blocks, and with `memory_mb = 64` it fell behind after 19. One run each.
 So that only moves the limit. At the real size, an eighth of 6.7 GB holds 15 blocks, and nothing would be gained. A crash would also have far more to make up for, so we left it out.
-[A slow opening](bug-memory-while-opening.md) ends in the same queue.
+[A slow opening](../bugs/state/bug-memory-while-opening.md) ends in the same queue.

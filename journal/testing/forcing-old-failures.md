@@ -16,7 +16,7 @@ Four loaded validators all met the same fault at height 10.
 
 No stall outlasted its cause. Every vote starts threads, so a host that runs out of them for a moment ends all its validators. The host of the second halt did run out at times, so that is our best guess for it, but no log is left. A halt at 32 would also fit writes that stall from block 17 on.
 
-By reading, we ruled out the store's second crown, which only an unchanged root gets, and tokio's sharded queue, which is off. A store that opens slowly stops its node at 48 blocks, not 32. [The starved joiner](../joining/bug-starved-fill-never-ends.md) has its own entry.
+By reading, we ruled out the store's second crown, which only an unchanged root gets, and tokio's sharded queue, which is off. A store that opens slowly stops its node at 48 blocks, not 32. [The starved joiner](../bugs/joining/bug-starved-fill-never-ends.md) has its own entry.
 
 ## The test of the chain whose name was lost
 

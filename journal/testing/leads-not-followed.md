@@ -20,7 +20,7 @@ a bug, and [is fixed](../clients/poll-rule.md). The victim in `one-liar-stale.to
 | What was seen | What is known |
 |---|---|
 | In CI, a validator that `a_process_whose_hung_disk_has_halted_the_chain_gives_way_to_its_twin` never stops logged `stopping` with no error, so the test had no quorum | Once, on a shared host. That is how a stop by a signal looks, and its sender is unknown |
-| After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded. [26 later ones](../network/bug-port-that-drops-calls.md) took at most 6 s |
+| After a primary's machine vanished, 3 of 25 promotions took 10 to 18 s | The host was overloaded. [26 later ones](../bugs/network/bug-port-that-drops-calls.md) took at most 6 s |
 | In `restarted_peer_forgets_its_lease.py`, the twin that nobody can dial once took 14 s to sign, and once had not signed after 40 s | Not traced. 15 later changes took at most 7.1 s |
 | One storm of damage missed its limit of 240 s, with its best node at a fill of 0.65 | Overloaded, and not repeated. A slow roll is followed by a rest ten times as long |
 | One run of a reproduction failed in its setup, since "the chain did not grow" | It shared its cores with builds, and passed without them |
@@ -39,16 +39,16 @@ These are older. A later pass explains none of them.
 - With a delay on its links, one network of 22 had not reached block 13 on all nodes after two minutes, on an overloaded machine. Without the delay it ran.
 - `validator begin` says that a copied home may begin, although the node then counts its disk as lost. Probably the original's mark is still in memory.
 - After an answer whose height retired keys made up, Rust's payer may wait for the next height until its timeout. This was read, and not run.
-- `last-holder-rots` can break `keeps-state` if its unharmed node stops one block early and [jumps while it is incomplete](../recovery/bug-whole-node-jumped-over-one-block.md). One of four forced runs did.
+- `last-holder-rots` can break `keeps-state` if its unharmed node stops one block early and [jumps while it is incomplete](../bugs/recovery/bug-whole-node-jumped-over-one-block.md). One of four forced runs did.
 - After a restart behind a backlog, the recalled load may be that of full blocks, so that none is held back for a joiner. Two tries were inconclusive.
 - A roll counts the fill's gains as its own, so a fast fill may fail to end a useless roll. This was read, and not run.
-- Beside a dripping liar, a high load on a small state [can keep a node from rolling](../recovery/bug-drip-ended-a-roll.md), since its fill never counts as standing still.
+- Beside a dripping liar, a high load on a small state [can keep a node from rolling](../bugs/recovery/bug-drip-ended-a-roll.md), since its fill never counts as standing still.
 - Among 300, a round of probes of state ports takes 150 s. Two validators that are cut off from each other only there might both pass a gate.
 - `halt-under-load` missed its 3 s at p99 with 3.65 s, once, on shared cores. The leader's window now starts smaller.
 - Behind nginx with a paused node, one `send --once` ran for over 200 s.
-- `to_restore` can name keys for a while before [the wider search](../recovery/bug-pieces-beyond-the-working-set.md) finds them.
+- `to_restore` can name keys for a while before [the wider search](../bugs/recovery/bug-pieces-beyond-the-working-set.md) finds them.
 - Old headers, and paths that queries store, are outside the allowance of room on the disk.
-- How fast a closed port shows in the margin of 300 validators [was not measured](../operating/bug-margin-could-be-wrong.md).
+- How fast a closed port shows in the margin of 300 validators [was not measured](../bugs/operating/bug-margin-could-be-wrong.md).
 - The store logs no warning of write errors that it survives.
 - In a half upgraded network, a path that limits the rate of UDP stayed slow.
 - A voted block has one copy on each disk. If every voter loses it and keeps its votes, the chain should wait for ever.

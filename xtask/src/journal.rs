@@ -6,19 +6,22 @@ use anyhow::{Context, Result};
 use pulldown_cmark::{Event, Parser, TagEnd};
 use walkdir::WalkDir;
 
+/// Its own `README.md` is written by hand, as the journal's is.
+const BUGS: &str = "journal/bugs";
+
 /// The parts of an index, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Section {
     Entries,
-    Bugs,
     Replaced,
 }
 
-/// Rewrites `journal/*/README.md`.
+/// Rewrites the `README.md` of each subject, among the decisions and among the bugs.
 pub fn write_indexes() -> Result<()> {
-    for folder in WalkDir::new("journal").min_depth(1).max_depth(1) {
+    let subjects = |folder| WalkDir::new(folder).min_depth(1).max_depth(1);
+    for folder in subjects("journal").into_iter().chain(subjects(BUGS)) {
         let folder = folder?;
-        if folder.file_type().is_dir() {
+        if folder.file_type().is_dir() && folder.path() != BUGS {
             fs::write(folder.path().join("README.md"), index(folder.path())?)?;
         }
     }
@@ -52,8 +55,6 @@ fn line(name: &str, entry: &str) -> Option<(Section, String)> {
     let (title, body) = entry.strip_prefix("# ")?.split_once('\n')?;
     let section = if body.trim_start().starts_with("> **Replaced.**") {
         Section::Replaced
-    } else if name.starts_with("bug-") {
-        Section::Bugs
     } else {
         Section::Entries
     };

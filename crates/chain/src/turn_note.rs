@@ -2,7 +2,7 @@
 //!
 //! The *note* is an empty file whose name says when the turn was last prolonged. So it cannot be torn, and
 //! needs no free block of the disk. A turn that is granted is also noted in memory, in case the disk refuses or
-//! hangs: `journal/recovery/bug-crash-ended-a-turn.md`.
+//! hangs: `journal/bugs/recovery/bug-crash-ended-a-turn.md`.
 
 use std::{io, sync::Arc, time::Duration};
 

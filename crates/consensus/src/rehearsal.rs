@@ -8,7 +8,7 @@
 //! - No vote is withheld for longer than [`PATIENCE`], however many validators rehearse at once.
 //! - Every validator that sees finality come late rests, so the whole set delays it at most once a minute.
 //!
-//! `journal/operating/bug-margin-counts-a-liar.md` has the reasons.
+//! `journal/bugs/operating/bug-margin-counts-a-liar.md` has the reasons.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},

@@ -2,7 +2,7 @@
 //!
 //! A node says that it is leaving, and may go only after all peers have had time to hear that. So of two
 //! that try at once, one at least counts without the other. Tickets settle who goes first, and no more than
-//! that rests on the clocks. `journal/recovery/bug-two-operators-passed-a-gate.md` has the reasons.
+//! that rests on the clocks. See `journal/bugs/recovery/bug-two-operators-passed-a-gate.md`.
 
 use std::time::Duration;
 

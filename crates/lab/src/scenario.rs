@@ -316,7 +316,7 @@ pub struct Watch {
     pub proofs: f64,
     // It is the only independent check of a computed state's roots. It is off because it takes
     // minutes at the real size. Turn it on after a change to the trie or the store. See
-    // journal/testing/bug-checks-that-were-weakened.md.
+    // journal/bugs/testing/bug-checks-that-were-weakened.md.
     /// Whether the judge hashes the whole state, to check the last block's root at any size.
     pub last_root: bool,
 }

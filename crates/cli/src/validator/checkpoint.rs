@@ -21,7 +21,7 @@ use crate::{
 pub struct Args {
     // It gives a checkpoint while no quorum is in touch. The gain was not measured. It is off because
     // nodes that are cut off, or lie, can then pass a retired set off as the newest. Turn it on while
-    // the chain is halted. See journal/operating/bug-checkpoint-at-a-handover.md.
+    // the chain is halted. See journal/bugs/operating/bug-checkpoint-at-a-handover.md.
     /// Take the newest set that these nodes know, without a quorum's word, as on a halted chain
     #[arg(long)]
     stale: bool,

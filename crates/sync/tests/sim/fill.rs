@@ -431,7 +431,7 @@ async fn a_starved_fill_ends(moves: bool) -> bool {
     false
 }
 
-/// An open bug: see `journal/joining/bug-starved-fill-never-ends.md`.
+/// An open bug: see `journal/bugs/joining/bug-starved-fill-never-ends.md`.
 #[test]
 #[should_panic(expected = "the fill never ends")]
 fn a_starved_fill_ends_although_its_node_keeps_jumping() {

@@ -107,7 +107,7 @@ fn twenty_lying_peers_that_are_by_far_the_nearest_are_found_out() {
     }
 }
 
-/// An open bug: see `journal/joining/bug-many-near-peers-won-every-race.md`.
+/// An open bug: see `journal/bugs/joining/bug-many-near-peers-won-every-race.md`.
 #[test]
 #[should_panic(expected = "a witness was late")]
 fn forty_five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late() {

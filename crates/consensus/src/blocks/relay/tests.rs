@@ -158,7 +158,7 @@ async fn a_leader_with_two_turns_in_a_row_is_not_in_debt_for_the_one_under_way()
     assert!(bench.relay.unproven.is_in_debt(bench.leader(9), round(0, 9)));
 }
 
-/// An open bug: see `journal/joining/bug-leaders-that-waste-their-turns.md`.
+/// An open bug: see `journal/bugs/joining/bug-leaders-that-waste-their-turns.md`.
 #[tokio::test]
 #[should_panic(expected = "a full block of junk was passed on")]
 async fn a_leader_in_debt_cannot_fill_every_link_by_proposing_its_junk() {
@@ -237,7 +237,7 @@ async fn an_honest_leader_of_a_set_that_this_node_has_not_heard_of_is_not_blocke
     assert!(!blocks_a_leader_of_another_set(false));
 }
 
-/// An open bug: see `journal/consensus/bug-invalid-pieces-excused.md`.
+/// An open bug: see `journal/bugs/consensus/bug-invalid-pieces-excused.md`.
 #[tokio::test]
 #[should_panic(expected = "the liar is excused")]
 async fn a_liar_is_blocked_for_a_forged_piece_of_the_next_epoch() {
