@@ -51,3 +51,16 @@ Blocks of 3,000 transfers, one run on a busy shared machine whose virtual disk s
 | Opening, with 300 blocks | 2 ms |
 | Listing 31,000 files, which is all that a year of blocks adds to opening | 13 ms |
 | Opening with 1,000 changes of a set of 300 validators | 86 ms, against 1.8 s to fetch and verify them |
+
+## The rule in detail, at `fae65c84`
+
+- **What it holds.** A record that is damaged, unreadable or was not synced is a gap, and is tried or fetched again.
+  `history_blocks_left` is 0 only when this process has synced or read every block, and has the handovers from genesis on.
+  A complete node reads its archive after each start and at most twice a day, at 4 MB a second, so a terabyte takes three days.
+- **What it believes.** A block counts if the newest set has certified it, if the operator has
+  [pinned](../../docs/disasters.md#when-no-peer-has-a-block) it, or if headers link it by hashes to such a block. Until that set has made a block, the
+  handover to it counts too. Nothing else that a retired set has signed does, since its keys may have leaked. Each start follows the hashes
+  anew, from the tip down. A block that is asked for sooner is reached by `waymarks-v1`, the node's signed list of every 1,024th ancestor of a recent block.
+  The node answers 503 for a block that is not linked yet, and for handovers that a linked header contradicts.
+- **Certificates.** A block that became final through a descendant has none, so a peer can leave them out. For over 15
+  such blocks in a row, the node asks every peer. Over two epochs of them, and at least 60, count in `history_blocks_left`, as do any 1,024.

@@ -48,3 +48,13 @@ So both are compared with the clock of leases, and a forward step of the wall cl
 A request without a time still gets an old answer after a pause that none of the node's clocks shows. So does a client whose clock lags the node's by as much as the pause. `kestrel balance` checks a poll of its own, and is never misled.
 
 The tests are in `cli/tests/cli/suspension.rs` and `node/src/http/pauses.rs`.
+
+## The rule in detail, at `fae65c84`
+
+A node that was paused so that none of its clocks shows it, as in a virtual machine, takes itself for current for up to 3.5 s. So the clients send their time:
+
+    Accept: */*;kestrel-time=1799143200000;kestrel-clock=9f3c61d2a07b55e4
+
+If that is over 2 s ahead of the node's wall clock, the node takes a poll before it calls an account, a set or a transfer's status current. That takes about half a second, and at most 5.5 s.
+The time is in milliseconds since 1970. `kestrel-clock` is an optional random number that names the clock, so that one which stays ahead costs only one poll.
+This finds no pause that is shorter than the time by which the client's clock lags the node's. Only a poll of your own rules out every pause.

@@ -119,3 +119,22 @@ Later fixes closed [most of the first](../bugs/consensus/bug-liars-gave-leases-t
 - **A reset that only the peers see,** just as a second process starts. Other cuts are covered by [leases](../bugs/consensus/bug-one-way-cut-between-twins.md), which have replaced the third part of the rule.
 - **A peer that has restarted** does not know whom it was connected to. That makes a process begin again, but not in its first 10 s, or 99 validators that join together would all ask twice. A conflict then needs a twin that was signing through such peers alone.
 - A twin that takes over has forgotten votes, so [the fence's exception](double-signing.md#the-rule) applies to it.
+
+## The rule in detail, at `fae65c84`
+
+A validator keeps one connection to each key. A process begins to sign only once it is connected to a quorum, and goes on while it
+has a *lease* from f + 1 others, or from 2f once it has heard of a twin: an answer to a question of the last 4 s. Until a little after that, they answer no other process with that key.
+So of two processes with one key, [only one signs](one-key-twice.md). If its peers may have been
+connected to another process, as during a pause, it asks anew what has been signed.
+
+A restart in the same home waits for no lease. But a validator forgets those that it gave, so for its first 5.25 s it
+[helps nobody to begin signing](../bugs/consensus/bug-restarted-peer-forgot-its-lease.md). A halted chain that needs it waits for that long.
+Until an epoch after the switch to protocol 3, that is 12.1 s among 300, since `728ee5cb` [counts on longer leases](leases-of-one-length.md).
+
+Such processes also [find each other](../../docs/network.md#the-service-twins), and both then raise `key_in_use_elsewhere`. The one that was not signing leaves the mesh. It comes
+back 3 s after the other has ended, unless it is [a standby](../../docs/runbook.md#keep-a-standby) or has a lower [term](../../docs/consensus.md#terms). One that has been unable to sign for 8 s gives way too, unless it is on the mesh and the chain has halted. If enough others are signing, it then does so after half a minute.
+
+Once a second, each process with a validator's key leaves a note with the next four members of the set, and gets those of
+other processes with that key. A note is JSON: the `key`, a `beat` (the process's random name and its age), its `stance`, and the
+beats that it last `heard`. The mesh key signs the chain id and the note, under `kestrel/twin/v1`. A process believes a note only if it
+repeats one of its own beats of the last 3 s. So the four can hide a twin, but cannot invent one. Beside the note goes its sender's signed [`term`](../../docs/consensus.md#terms), in hex.

@@ -136,3 +136,10 @@ In the model, on the starved machine among 300 unless it says otherwise.
 ## A bug that this found
 
 A validator of `728ee5cb` tells all others why its block ended, on the channel of the keepalives. From view 128 on that message has four bytes, as a keepalive has, and was read as one: its sender then seemed complete and not signing until it next spoke. This is by reading. The kind is now checked.
+
+## The rule in detail, at `fae65c84`
+
+Each validator times every proposal until its notarization. If that took over 0.85 s, the validator's own next block is [smaller by a step](quorums-pace.md) of a tenth,
+and otherwise larger, so behind a backlog the quorum's slowest member is just kept busy. Steps begin at twice the largest recent block, though not for one late block of the usual size, and where the quorum keeps time there is no such size at all.
+From the fourth failed view in a row, or the second if no validator is to spare, each cuts the size to half or less. So a limit that is too high slows the chain, and does not halt it.
+Until two such runs of late proposals have come close together, each timely one [allows two to four times its size](../runs/attacking-the-size-of-blocks.md), so neither an outage nor late leaders keep blocks small.

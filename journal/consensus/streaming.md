@@ -78,3 +78,8 @@ With a window that began at 512, the same run made 0.34 blocks a second, but car
 With the window that was kept it made 0.30 blocks and 161 transfers a second, with one gap of 12 s. [The cause was the mempool's forwarding](leaders-window.md), which shares those links.
 
 **A relay passed on a signature that it had not checked,** if it already knew the label. A faulty leader could so have had honest relays shut out. Reading the code found it.
+
+## The rule in detail, at `fae65c84`
+
+If a leader has sent over 4,096 transfers more than its notarized blocks held, its slices are [not read ahead](../bugs/joining/bug-leaders-that-waste-their-turns.md),
+and only that many are relayed before it proposes.

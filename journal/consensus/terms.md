@@ -100,3 +100,15 @@ a standby blank. What went is the operator's duty to start a former primary with
   No rule can close this while such a home may end a halt: [the old proof](../bugs/consensus/bug-primary-that-was-away.md) holds for it.
 - **Twins beside liars** can still sign against each other at one time, since a blank twin waits for nobody. Split the honest others in two halves and let f liars answer both: each twin sees a run in which it must sign.
 - **Large sets.** Once all of 300 keys have had a second home, a blank joiner gets 34 kB from each peer that it asks before the first answer has come. We did not measure that.
+
+## The rule in detail, at `fae65c84`
+
+| A home that | Takes the next term | And signs |
+|---|---|---|
+| is promoted | once n - f other validators have answered that are not blank. In a set of under four, all others | once as many have synced the term |
+| is promoted with `--force` | once it could sign | at once |
+| is blank, a copy, restored or in doubt | with its first vote | at once |
+
+A term is `u32(promotions) ‖ u64(number) ‖ u32(draw)`, and terms are ordered so. Only a promotion without `--force` raises the first part. The number rises with
+each term, to the time in milliseconds if that is higher, and the draw is random, but a home keeps its high half until it is promoted. A key's first home has the term zero. The mesh key signs the chain id and the term under `kestrel/term/v1`, so
+a liar can depose no home but its own. Terms are the names `term-*` in `data/consensus/marks`, so they cannot rot, and a disk that loses that folder counts as lost.

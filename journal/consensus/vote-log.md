@@ -67,3 +67,19 @@ Syncs of 250 ms still cost pace. With one such validator and another down, real 
 
 A `Handle` that is made outside the library cannot abort its task, so an engine is ended through its context. The reader of the
 old files, `consensus/vote_store/view_files.rs`, must stay for as long as data of format 2 is opened.
+
+## The rule in detail, at `fae65c84`
+
+The engine's own files are all in memory. Before a vote is sent, it is synced to [a log](vote-log.md) in `data/consensus`. The log is two
+equal files, `votes.N.a` and `votes.N.b`, with a checksum in each sector. The name `votes.N.to-L` says how long they must be, and one in `marks/` in which round
+the validator last voted. A failed write or sync ends the node, and the vote is not sent.
+If the home's `trust/` is on another file system, each vote also waits for a sync there.
+
+| What a start cannot read | Does the disk count as lost? |
+|---|---|
+| Any part of one file, or different sectors of the two | No |
+| The same sector of both, the end of both, or both files | Yes, unless the synced tip is past all votes that may have been there |
+| The list of names in `data/consensus` or `marks`, while the rest of the disk works | Yes. The folder is set aside |
+
+A disk that counts as lost is marked as [blank](blank-disks.md), and the chain needs f + 1 validators that are not. Until it signs again,
+such a validator reads its log every 2 s. If the votes turn out to be sound, it takes them back and is blank no more.

@@ -39,3 +39,8 @@ and 1,826 and 1,012 with the new, in 6.3 and 3.5 s. That is 290 to 310 a second 
 Now the further twenty each tell a random fifth of the set. With gossip that misses well under 1%, who get the next certificate.
 
 With two thirds of 300 up, a vote and its certificate cost each validator 223 messages before, and 57 now. Among 1,000 it is 690 and 57 (both calculated).
+
+## The rule in detail, at `fae65c84`
+
+- **Votes go to three collectors,** chosen anew for each view and kind of vote, who send the certificate to all. If none
+  comes, the vote goes [further by steps](widening-votes.md): to ten after 0.5 s, to thirty after 1.25 s, and then to three times as many after twice the wait.

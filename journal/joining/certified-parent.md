@@ -86,3 +86,9 @@ The first test of that still failed, and showed a second fault. A leader with tw
 - We took a skip to lose nothing because it asks for all that the store holds. An independent tester (a model) showed that chunks of the fill and paths of queries that were on their way got masked. A skip now covers those too.
 - A query's path was at first fetched from below any paths in memory. Those that were only read are never stored, so the reply hung from nothing and the store passed it over. A test of rolls noticed, because its fill stood still a little sooner.
 - We took the gap between blocks at an epoch's end for the debt above. It had another cause, in the relay.
+
+## The rule in detail, at `fae65c84`
+
+A validator that has just started does not execute the block in [the view that it sits out](../../docs/consensus.md#after-a-restart), unless that is not final within a second.
+While a node holds under half of the state, it *skips* each final block that it has not executed: a follower at once, and a validator 700 ms later, when its vote would be late.
+It fetches the new paths of the keys that it stores or is filling, and the new hashes of its holes, so all that it held still counts. If no peer has those, or most of its paths are logged, it executes the block.

@@ -136,3 +136,18 @@ that have delivered. In the lab, with five liars and one honest peer at 150 ms, 
 ## Not done
 
 A chunk is fetched whole even if the node holds most of it, so one damaged page costs about 180 KB.
+
+## The rule in detail, at `fae65c84`
+
+The [*fill*](fill.md) downloads the rest of the state, under the newest final root. It takes *chunks* of about 5,000 leaves, from a random position on,
+and the top of the trie a few seconds ahead of them. Blocks' paths are stored where it has been, and [logged](../../docs/store-files.md#the-log-of-paths) elsewhere. A node with half of the state
+takes all of the top first. The fill runs freely once two votes in a row have taken under 700 ms, or 20 s have passed. Until then it takes 40 MB, and nothing while paths are logged. In a herd it prefers peers whose demand is low. From an incomplete peer it
+takes [whatever that holds](../bugs/joining/bug-fill-from-sparse-peers.md).
+
+After a jump, it [mends](../recovery/mending.md) a changed subtree in two round trips: it sends fingerprints of its
+cells, and then a digest of the old leaves of those that differ. If an incomplete peer's result has the wrong hash, paths lead to
+what is wrong and [prove the rest](../bugs/recovery/bug-mending-from-rotten-peers.md). After two other failures, it fetches the subtree whole.
+
+The fill has [no fixed rate](fill-pace.md). It keeps the link's queue near 15 ms, and waits while a block is hashed. Like
+[all background work](background-work.md), it gets less CPU time under *pressure*, which is when votes and writes come near their deadlines.
+Votes that [only wait for paths](fill-under-pressure.md) take the link from it meanwhile, and leave it a third of the idle time.

@@ -158,3 +158,16 @@ the operating system's cache. More accounts might have fitted on the disk, and w
 | Duty | Votes on time | Vote p50, p99 | Cold query p99 | Fill | Complete |
 |---|---|---|---|---|---|
 | 1.56 s, after 17.6 MB | 66 of 66 | 257, 864 ms | 83 ms | 3,676 MB, 55 MB a second | 66.8 s, and it passed the audit cut off |
+
+## The rule in detail, at `fae65c84`
+
+Few disks hold 1.5 billion accounts once for each node. There are three ways to test at that size on one machine:
+
+- **`scenarios/real-size.toml`** stores them all. The full validators share their first state by hard links, and the joiner's
+  files are in memory. It needs 18 idle cores, 103 GB of memory and 64 GB of disk under `--scratch`.
+- **`scenarios/kestrel-scale.toml`** builds the full nodes with the feature `filler`, which [computes their accounts](kestrel-scale.md)
+  when they are read. The joiner runs the default build. It needs 30 idle cores, 63 GB of memory and 50 GB of disk, and merging adds 17 MB a block for each full node. To hash the state only once, fix
+  `--seed` and add `--filler-file=PATH` to `testnet_args`. A default build treats computed files as lost.
+- **`kestrel-lab bench state --real-size --dir DIR`** [measures the store alone](../../docs/benchmarks.md#the-store), and needs 70 GB of disk. It applies
+  blocks to a full store, reopens and serves that with nothing cached, and then fills an empty one beside a block a second. Its `to_root` figures run from a block's keys to its
+  root, and its `commit_cpu` figures include the later syncs and merges.

@@ -111,3 +111,20 @@ One replay in twenty of the repair's simulation also began to differ. We first b
 2. **Write the log past the page cache.** Storing is 2 µs a transfer, and 15 MB of fresh pages a block.
 3. **A skipped block leaves the logged paths of every slot that it touches stale,** as a jump does, since it fetches only the hashes at depth 9. Whole paths would keep them linked, for a whole witness.
 4. **Old versions keep replaced sparse cells that they cannot see,** which is most of the disk beyond the cells and the log.
+
+## The rule in detail, at `fae65c84`
+
+[The journal](log-of-paths.md) has the reasons and costs. The keys form 256 *slots*, by their first byte. A slot is *kept* if an import, such as the fill's, has reached it since the opening,
+or 2% of it is stored. A block with 1,024 paths or more in the other slots stores only the top branch of each, and appends the rest
+to this log, as one *slice* for each slot (`path_log/record.rs`). A slot is *closed* while it has slices, and all its paths then go there.
+
+*Folding* verifies a slot's oldest slices again, and writes them below a mask. They count once the last is folded, and after a jump
+are stale like any cell. `Store::maintain` folds while the log is over 256 MB and larger than the cells (32 MB and half of them, if a quarter of its keys recur), and from 2 s after the last large change.
+An import first folds the slots that it reaches. A *note* in the log then says what has been folded.
+
+- A frame that has not been synced counts only if its slices are whole. So a power cut leaves no hole whose paths are lost.
+- No slice is folded over newer cells. So an opening writes down which slices have lost their frames, and which can only fill holes,
+  since a note was lost or `728ee5cb` has run. A slot that lacks nothing drops its slices.
+- What was reported as held stays so while the log hides it, also in the frames' headers.
+- A damaged slice is dropped, and the older paths of its slot are then stale. During an outage or on a full disk nothing is. A file that cannot be opened gets a mark, `NUMBER.unread`, and is read once it can be.
+- `728ee5cb` passes over these files. So a clean stop folds them for up to 8 s, and `kestrel db fold` does the rest.

@@ -137,3 +137,14 @@ does, and neither of them gives way to votes. The shedding [has since been remov
 - Two batches of queries that are in flight together may ask for the same key.
 - A witness waits for whichever server is slowest to get its core. In the lab, the stripes of one witness spent from 4
   to 76 ms at their servers.
+
+## The rule in detail, at `fae65c84`
+
+A block's *load* takes each path from the first source that has it: memory, another load, the store (reading ahead skips [sparse cells](../state/eighths-and-lone-paths.md)), or peers.
+Paths [stay in memory](../state/paths-in-memory.md) for 5 blocks. Of large blocks a node keeps 3, and an incomplete one 2, or 16 small ones, which give it the top of the trie. If the disk would take over 600 ms, the load
+[also asks peers](slow-disks.md). Queries that wait together share one read and one request, and beyond
+4,000 cold keys a second the address that asks for most is refused.
+
+The paths that come from peers are a [*witness*](witnesses.md). Up to 12 peers [share it by what each has lately delivered and still owes](sharing-by-pace.md), in *stripes* of
+neighbouring keys, and each is verified as it arrives. A stripe that is overdue, refused or false is asked of
+another peer. `RUST_LOG=kestrel_sync::driver::tasks=trace` logs each call. A peer that has failed is asked last until it passes a trial, and none is banned.

@@ -93,3 +93,9 @@ holds a transfer forwards it about twice, and only an offer of ids before the by
 | Admit, with signatures, in batches of 300 | 328; 369 | 245; 299 | 258; 409 | 299; 313 |
 
 A leader used to poll about five times a turn. Settling still takes 1.5 µs a transfer, most likely in misses of the cache.
+
+## The rule in detail, at `fae65c84`
+
+Shares follow the sizes of
+the outboxes. Within an outbox, clients' addresses take turns in proportion to what lately became final of each. In both
+cases none gets under half of an equal part. Transfers [with no gap or known overdraft before them go first](one-order.md), by age. Behind a backlog, leaders alternate between [two halves of the senders](halves.md).

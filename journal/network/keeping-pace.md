@@ -29,7 +29,7 @@ Only the last was built. The others were rejected by reasoning.
 | Stop the clock while the link is busy | The fill keeps it busy, and so can a flood. A silent peer is then never hedged |
 | **Excuse a reply that has its share of a link that is near its capacity** | Each transport must show bytes as they arrive |
 
-[The manual](../../docs/network.md#slow-links-and-odd-hosts) has the rule. The capacity falls only by a verdict that also sends a hedge,
+[The manual](ordinary-hosts.md#the-rule-in-detail-at-fae65c84) has the rule. The capacity falls only by a verdict that also sends a hedge,
 so an honest peer gets to show that the link is faster.
 
 The engine's requests for blocks and certificates have one timeout, which cannot change while it runs. We wrap their channel

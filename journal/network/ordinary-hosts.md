@@ -39,3 +39,15 @@ connections that brought under 32 KB. A badly jammed link still sets it off at t
 
 [An earlier entry](../bugs/network/bug-mesh-without-bbr.md) held that the mesh cannot choose its congestion control. It can, since the library takes its sockets
 through a trait. The host's default no longer matters, and the warning about it is gone.
+
+## The rule in detail, at `fae65c84`
+
+**Slow links and odd hosts.**
+
+- An overdue reply is not given up while its connection [keeps pace](keeping-pace.md) with the node's others.
+- If looking up a name fails or takes over 100 ms, its last addresses are used. They are not kept across a restart.
+- A connection to a state port is made anew within 15 s if its name has lost that address, and within 5 s if a node of another chain answers.
+  A validator's address is also dialled every 15 s, to see whether a proxy there has moved to another process.
+- A path is bad if a connection on either port fails, and its replacement does too. The node then logs a warning.
+  If TCP stalled, it dials that path with segments of 1,200 bytes for an hour. If QUIC lost over a quarter of its packets for three seconds,
+  it sends by TCP for five minutes. Both times double while the path stays bad, up to a day.

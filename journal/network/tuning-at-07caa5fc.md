@@ -321,7 +321,7 @@ The paths that come from peers are a *witness*. Each is requested by key, from w
   request, and is verified as it arrives.
 - A late stripe is also requested from a second peer. It is late after two round trips, plus 50 ms, plus 30 µs for each
   key of the witness. It is also late once it has taken one and a half times as long as half of the stripes did.
-- A stripe whose connection [keeps pace](../../docs/network.md#slow-links-and-odd-hosts) is not late, and a load goes on past its deadline
+- A stripe whose connection [keeps pace](ordinary-hosts.md#the-rule-in-detail-at-fae65c84) is not late, and a load goes on past its deadline
   for it, unless it is a query. Any other is given up a second after it is late.
 - A witness of over 8,192 keys goes to at least three peers. After 250 ms, and then every 125 ms, one random missing
   stripe is also requested from a peer that has none. If that peer takes less time than the first one has already had,

@@ -8,6 +8,7 @@
 - [A build names its source, and one command makes a package](builds-and-packages.md). Only the command's crate knows the commit and the features, and `cargo xtask deb` wraps it for Debian.
 - [Every change and fix from 0.1.0 to `07caa5fc`](changes-until-07caa5fc.md). The long form of the changelog, with the steps that only users of the unreleased builds before `385e602` needed.
 - [Fixes until `728ee5cb`](changes-until-728ee5cb.md). This is the changelog's list of fixes as it stood at `728ee5cb`, which it no longer carries.
+- [Every change from 0.1.0 until `fae65c84`](changes-until-fae65c84.md). The changelog has the upgrade steps and the main gains.
 - [The gates are a crate without I/O](gates-crate.md). Whether a node is ready, or may be stopped or wiped, is decided in `kestrel-gates`, by functions of one report of 21 facts.
 - [Keys: encrypted files, and programs that sign](guarded-keys.md). A key file may be encrypted PKCS #8, as OpenSSL writes it.
 - [Warnings about the host](host-warnings.md). A node reports seven kinds of problem with its machine in its status, and logs each once.

@@ -84,3 +84,14 @@ The tests are `blocks_that_are_served_from_a_shared_backup_are_offered_but_are_n
 ## What stays open
 
 Rot in old history is found and mended in turn. Until then, or until someone asks for it, a node that serves the folder still offers that block.
+
+## The rule in detail, at `fae65c84`
+
+It only reads the node's files, at a low priority. It adds the blocks and the sealed pieces of the state that `FOLDER` lacks, verifies them
+there, and deletes the pieces that they replace. Meanwhile it needs room for a second state. `--follow` then takes each new block, and the state
+once an hour. Without it, run the command more often than `history_blocks` lets blocks go. A run that is killed or fills
+the disk leaves the folder able to [restore](../../docs/disasters.md#restore-a-backup) what it had. One folder can take backups from any node of the chain, one at a time. It holds no key.
+Each run, or hour, also reads some old blocks again, first those that the node will drop next, and mends any that have rotted. It says `every block` only if it has read or written all.
+
+The folder's file `height-N` says what a restore gives. Name the folder under `backups`, as below, and `KestrelBackupOld` watches that. A run succeeds only if that is the node's newest block, and the node's state is not ahead of it. While it is not, `--follow` warns and
+tries again, and after ten minutes without any gain it ends with 1. It ends at once if the folder's disk fails or goes away.

@@ -140,3 +140,35 @@ Some lines name commands that have since been removed, such as `--abandon-above`
 - As a fill reached its speed, it could overflow the link and make a vote late.
 - Over twelve near peers that sent right data late could make every vote of a joiner late. One that only said it was busy could have a slow joiner list all that it lacks.
 - After a jump over one block whose paths came late, a node counted nothing as held until it had compared all with a peer.
+
+## All steps of an upgrade from a build before `728ee5cb`
+
+- Upgrade a node while it is complete, or while others are. Its first start seals the state, makes the files of headers,
+  and moves `data/` to format 3, which earlier builds refuse. A state in the middle of a rewind is refused untouched:
+  run the earlier build until the folder that the error names has gone.
+- `verify_block`, `verify_account` and their like in TypeScript refuse a set that their `Trust` knows to be retired. Ask the client for such heights.
+- Accepting an expired checkpoint no longer renews it, and an older `checkpoint` in the settings no longer overrules `trust/`.
+- Open the mesh port and the state port for UDP too. Validators then [use QUIC](../../docs/network.md#quic-between-validators), which
+  makes up lost packets from parity. Without that they stay on TCP.
+- The mesh and the state port now listen on IPv6 too, so check that your firewall covers both. A `config.toml` that names `0.0.0.0` keeps that.
+- [`/health/ready`](../../docs/api.md#health) also waits for a validator's first vote, and for scarce state and history, with the fill on or off.
+  A load balancer that only wants to know whether a node answers should read `ready` in `/v1/status`.
+- If a node's status shows `lost_blocks`, it will fail that route until you [declare them lost](../../docs/disasters.md#when-no-peer-has-a-block) or give it `history_blocks`.
+- On Kubernetes, run `kubectl delete statefulset kestrel --cascade=orphan` before you apply the new file. Pods are now [updated by a recipe](../../docs/runbook.md#run-on-kubernetes).
+- `kestrel db reset` refuses unless f + 1 validators hold the whole state. Add `--force` to scripts that run it on a stopped chain.
+- A validator whose `data/` is a copy counts as having lost its disk until it votes, so copy validators to new disks one at a time.
+- A home with a new key has a small `data/` from the start. Move that to another disk before you link to it.
+- `init` has a founder listen on the ports that the genesis names. If a router forwards those to 9001 and 9002, add `--base-port 9000`.
+- A new chain needs f + 1 founders that have loaded the accounts, unless `testnet` made it.
+- With `--account-fee`, `genesis` and `testnet` refuse accounts with a balance of 0. Give each a balance of 1. On an older chain, the first payment
+  to such an account costs that fee from protocol 2 on, so that a lost state can always be rebuilt, and its sender must hold the fee even before. Pay them before the switch, [apart from new accounts](../../docs/api.md#fees), or upgrade the payers' clients, whose `cost` leaves it out.
+- If every node has lost a block of a retired set, [pin the one below it](../../docs/disasters.md#when-no-peer-has-a-block).
+- `repair_patience_s` and `assured_load` in the config are ignored, and `kestrel testnet` has lost the flags for them.
+- A backlog now fills blocks to the chain's limit, which is 40,000 on a chain that began with protocol 1. After the switch,
+  [set it to suit the machines](../../docs/runbook.md#change-the-limit-on-blocks). Upgrade the clients before that.
+- `kestrel-trie` has lost `reserve_after_update` (drop the call), `gather_to_update` (use `Paths::gather`) and
+  `HashingBuilder::push`. For `HashingBuilder::join`, call `push_branch` before the children. `Forest::node` is now `Forest::tree`. In `kestrel-store`, `prove_without_reading(keys)` is now `prove_with(keys, Reads::None)`. In `kestrel-sync`, `suspend_fill(true)` is now `room().allow(0)`.
+  `Queries::get` and `Syncer::sample` take who asks (pass `None`), and beyond the rate of cold keys the error is `OverShare`.
+- After a change of the set on `385e602`, let the chain make blocks before you upgrade. Have the governors sign open changes again with this release.
+- In scripts, replace the renaming of `data/` by [`kestrel db set-aside`](../../docs/runbook.md#replace-a-disk), and run `db backup --follow` as a service that restarts. To begin a chain again in a home, remove `trust/` along with `data/`.
+- If a node has ever had a file of another chain's blocks, delete its `data/index` while it is stopped.

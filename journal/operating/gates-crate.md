@@ -30,3 +30,11 @@ lies in merging the five ways by which nodes learn of each other: keepalives, `p
 nodes of `728ee5cb`, so one new service would be a sixth. Merge them in the release after the next.
 
 The 23 tests of the gates on real processes passed unchanged.
+
+## The rule in detail, at `fae65c84`
+
+The last two must hold for as long as a hang takes to show. Nodes that cannot all be spared take turns, and **a turn lasts for 30 s after the wait ends, so stop the node at once.**
+A clean stop ends the turn, and a crash or `kill -9` does not.
+A validator may only say that it signs, so the one that is to stop *rehearses*: it withholds its `finalize` votes, each for at most 2 s, until five blocks are final without it. If none is, the gate stays shut, and tries again a minute later.
+During a halt, a follower is safe to stop once f + 1 validators stand at its height.
+If `--api` names several nodes, or `KESTREL_API` and `KESTREL_HOME` name two, the condition must hold on all at once.

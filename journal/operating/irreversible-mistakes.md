@@ -46,3 +46,9 @@ now hands any query that it does not fully understand to the router.
 A file counts as text if its first 4,000 bytes have no zero byte and are over four fifths printable ASCII, either in
 UTF-8 or in UTF-16 with a byte order mark. A real binary record has a zero byte unless its balance is at least 2^56, and
 even then its address would have to be printable.
+
+## The rule in detail, at `fae65c84`
+
+The commands that list or change the validators call it. The request is empty, or a change that is on its way, with one governor's [notice](../../docs/protocol.md#amendments) in the place of its approvals. On a true notice the node grants no leave to stop for 15 s, and for at most two minutes in three. The reply is
+JSON, to which later releases may add: the node's mesh `key`, its `build` and `height`, and whether it is `complete`, `following` and
+`signing`. `clock_ms` is its time. On a true notice it dials both ports of up to 16 newcomers, of that change and of the final ones that wait, and lists the keys that are `unreached`. It says `awaits_earlier` while an earlier change is not final, and `gate_opens` from 30 s before it may grant leave again. Those are unproven claims. If it speaks the protocol asked about, `ready` is its [signature](../../docs/protocol.md#amendments) to that effect.

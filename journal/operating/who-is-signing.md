@@ -87,3 +87,8 @@ firewall would have shown only when its vote was needed. It now keeps that port 
 
 If a new member is down, that is only a warning as long as a quorum remains. Refusing it outright would have taught
 operators to pass `--force` by habit.
+
+## The rule in detail, at `fae65c84`
+
+Validators tell each other on the mesh whether they are signing and complete. They also call each other's state ports, four
+every 2 s, and a port counts as *closed* after two failures. Among 300 a round takes 150 s, so a port that another validator calls closed is tried at once. A follower asks validators what they have heard, and goes by the majority of 2f + 1 answers, or at most 15.

@@ -111,3 +111,28 @@ takes about 8 more, and more again from a real archive. The largest single cost 
 on one thread. Leaving out the sorts that were needless gained nothing measurable: 44.5 s before, and 43.6 s after.
 
 That roll is needed only if no node can replay. It was left at that.
+
+## The rule in detail, at `fae65c84`
+
+A roll begins when the fill has gained nothing for 3 s, or under 0.25% of the keys in 15 s. It ends early if the fill
+picks up and outruns it, the head jumps, or the disk is short of room.
+
+1. **Cover.** For each *chunk* of under 16,384 accounts that has holes, take the newest sound cells up to the head's
+   height. The node's own disk and its backups come first. Peers are asked, the fastest first, until no older blocks would have to be
+   fetched or read. A piece counts only if it hashes to the root in its header, so one of another chain hides none.
+2. **Read the blocks** above those pieces, after fetching any that lack. Their effects on one range of keys stay in
+   512 MB of memory, and the blocks are read again for each further range. If they had to be fetched or number over 7,200,
+   peers are asked every 10 s meanwhile for a newer piece. Such a piece ends the roll, and doubles that pause for the next.
+3. **Add and compare.** What has its hole's hash is stored. Of a hole that is larger than a chunk, a first sweep stores
+   only the hashes of its chunks.
+
+A block's [trailer](../../docs/protocol.md#the-trailer) says which transfers paid the fee for a new account. Older blocks do not. If a hash is wrong on such a chain, the roll [works that
+out](deriving-account-fees.md) from the recipients' accounts, and sweeps again. Protocol 1 charged
+no fee for an empty account of genesis, which looks like a new one afterwards. [The block's height](../../docs/api.md#fees) tells which it was. The roll finds out where the blocks of `385e602` end. For those it asks older pieces, and then guesses.
+A checkpoint remembers only the last switch of the protocol. If an earlier one may lie above a block, the roll waits for the old handovers, which the node fetches by itself.
+
+What no reachable disk had is logged, and shown as `to_restore` in the status. That happens after 10 s without any
+progress, or five minutes with next to none. The node keeps trying, and deletes nothing. Each further roll waits longer for slow peers, up to 30 s. It also asks 32 nodes beyond the working set, and up to 256 that gave a piece before.
+
+On three busy cores, [`time_a_roll`](../../crates/repair/examples/time_a_roll.rs) rolled 10 million accounts over 600 blocks of 15,000 transfers in 44 s, or in 79 s with an
+account fee. That was one run each, from memory. No roll has been timed at 1.5 billion accounts.

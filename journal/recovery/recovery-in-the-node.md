@@ -66,3 +66,22 @@ skip at run time, and a probe in a build script would run in every release build
 own, on `libtest-mimic`, which reports them as ignored.
 
 113 planted bugs went with the code that they were in, and ten were ported or replaced.
+
+## The rule in detail, at `fae65c84`
+
+A node is *durable* if it is complete, its pieces cover all keys, and it holds the blocks above them and the history that it is
+set to keep. It fetches the blocks above its pieces once they have been lacking for 3 s, unless they span over 32,768 heights. Beyond
+4 MB, that waits while the fill gains 1% a second. It also leaves room on the disk for another copy of the state. A
+complete node that lacks such a block or a piece also seals its state anew.
+
+A lag that takes under 1.5 s is replayed, and so is each block that a complete node has on its disk. Otherwise the node
+jumps to the tip if its store is empty, or a peer shows a path under the tip's root. While a node with 99% of the state
+can replay, peers must show it eight arbitrary keys. A node also jumps if:
+
+- its head has not moved for 3 s, no roll at that height helps, and some disk has a newer piece; or
+- it is complete, the chain has no account fee, and the replay would take over five minutes and longer than a roll.
+
+A node with 99% of the state or more seals before it jumps, and replays meanwhile, unless it has pieces of all keys and the blocks above them.
+
+Each jump sets the fill back. So after two that were not followed by eight blocks on time, a node replays up to three quarters of
+`retain_blocks`, unless six replays in a row fail or blocks shrink by a third.

@@ -151,3 +151,18 @@ also say "do not replace the next" beside the vote.
 What is impossible is to protect whoever watches the votes themselves. Let one of four validators be down for a moment while a blank one fills. Either that one votes, and the operator wipes the next,
 or the chain stands for as long as the fill takes. The node has no say in the wipe.
 The safest default against that is a backup on another disk, so `deploy/` has a service and a timer for it.
+
+## The rule in detail, at `fae65c84`
+
+Keeping the state outranks a quick return to duty. With its fill on, a validator that has not voted with its present disk holds its first vote
+back while all of these hold. It still answers queries, and its time to `duty` counts for its votes from when one of them ends.
+
+| Condition | The node goes by | The checker goes by |
+|---|---|---|
+| It is incomplete | Its saved state | Its statuses, which `true-complete` and `completes` judge |
+| Its fill is advancing | A gain, or its start, within the last 15 s | Both `fill` and `fill_bytes` grew in the last 15 s, or first do in the next 15 |
+| At most f validators are complete | Their claims on the mesh | The statuses of those in its reach |
+| The chain advances without it | A block within 3 s, or within 8 s if a quorum of others says that it is signing | A final block within 3 s |
+
+The checker ignores what the node says about that vote. With 100 of 300 validators wiped, 200 are complete, and nobody waits.
+A vote that the chain needs cannot protect the state, and no vote protects the history. `/health/ready` protects both, and so does `kestrel wait --for voting`.

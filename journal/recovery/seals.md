@@ -94,3 +94,21 @@ makes about 80 ms a range. At full load a merge replaces about one range a block
 - Only pieces, segments and outlines are checked on the device. A cell that no piece has yet is checked through the page cache.
 - The range in which a fill stands is not sealed until it is complete, or the fill has stood still.
 - The check on a file system without direct reads drops the file from the cache and reads it again. [That could lose the last good copy](../bugs/recovery/bug-check-dropped-the-last-copy.md).
+
+## The rule in detail, at `fae65c84`
+
+`Store::maintain` writes a seal at these times (`shelf/schedule.rs`). [The journal](seals.md) has the costs.
+
+| A range | Is sealed |
+|---|---|
+| that has just been loaded or merged | at once |
+| that is complete, and has keys without a sound piece | at once. That covers a fill, a repair, and a folder from before there were seals |
+| whose piece is below the height given to `Store::seal_from` | at once. A node asks for that if it lacks the blocks above a piece, as after a jump |
+| whose piece is 64 blocks old, or 8 for each piece of the store if that is more | one range a block, so that an idle chain can drop its blocks too |
+| with holes | only with a merge or after 30 calls without an import, and only to gain an eighth of the range or to renew an older piece |
+
+They have the same format number, and open as they are (`api/upgrade.rs`, `tests/store/unsealed.rs`). Their frames' parity
+and crowns are passed over. If one has a `FRAME-….anchor`, which kept the state from before a jump, the opening seals
+that state first. If a part of that state's log or hashes cannot be read, the opening fails and the anchor stays.
+A folder that was in the middle of going back to an older state is refused and left as it is: run the
+older release until the node is complete, and upgrade then.

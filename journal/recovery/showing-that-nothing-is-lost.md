@@ -81,3 +81,7 @@ At the end of the 40 s, that node had 6,651,904 of 26,386,432 bytes free. So it 
 | A power cut made hard links from memory to the disk | They lie beside the node's data. One run tried this and the last |
 | Four decoders had no fuzz target | Each ran for a minute without a failure: 88,643 inputs for the files of `send`, and 1.5 to 2.7 million for the others. The library that reads a ticket gives the fuzzer no coverage |
 | One test of the chain failed once under load, and its name was lost | The suspect counts the copies that validators send, and followers rightly turn to those when relays are slow. It is now a timed test, and the suite checks its bound on a made-up clock. It passed 12 times at idle priority, so it may not be the one |
+
+## The rule in detail, at `fae65c84`
+
+A node calls `held` and `kept` on its working set every 3 s. While it is short of copies, it also tries 12 other addresses in that time, learns more from each, and keeps calling those that help.

@@ -269,3 +269,14 @@ each, at a load average of 47 to 60. With only the 1,000 honest transfers a seco
   `recent_account` or `recentAccount` for that.
 - **Dependencies are trusted.** They include the consensus engine, parts of which are alpha. `cargo xtask test` checks
   their licences and sources. Run `cargo deny check advisories` for known flaws.
+
+## The rule in detail, at `fae65c84`
+
+`kestrel-lab attack` floods one validator of a test network on loopback. It prints that validator's votes on time, CPU
+time and heap, and how an honest client fared. `--help` lists the attacks.
+
+    target/release/kestrel-lab run scenarios/attacks/target.toml --out out/target --scratch out &
+    sleep 60; net=$(echo out/kestrel-lab-*/net)
+    target/release/kestrel-lab attack get --path /v1/overview --home $net/node0 --witness $net/node1
+
+For an attack from inside the mesh, run `traitors.toml` instead, and add `--traitor $net/node15`.

@@ -88,3 +88,13 @@ replaced, and it did not sync a file that it had damaged.
   file may need a few replays to fail again.
 - A full disk is simulated for writes, but not for creating a file.
 - Working out the share of the state that is held adds a walk to each of a joiner's commits. We did not time it.
+
+## The rule in detail, at `fae65c84`
+
+- **A cell of the head** is read again, and if that fails becomes a hole, which the fill or the repair closes. Any
+  damage starts a search through all cells and pieces.
+- **A piece** is checked on the device, by the slow scrub or as soon as a read has met damage. What it has lost no longer
+  counts as sealed. Each range that still uses that file is merged anew, which saves what only the page cache has. If rot
+  strikes again before the older piece is replaced, a merge is made only for cells that the cache has. On a
+  file system without direct reads, the check drops the file from the cache first.
+- **A segment** gets no further frame, and the changes up to its end are merged, at least one run a block.

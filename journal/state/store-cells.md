@@ -131,3 +131,41 @@ million accounts had one core, and runs at the real size of 1.5 billion had four
 - **Cells are never joined again**, so lowering the memory budget frees nothing until the state is fetched anew.
 - **The full nodes of a test network share their files**, so a test that flips a byte in one must ask for
   `--copy-state`.
+
+## The rule in detail, at `fae65c84`
+
+1. **The end of the log** (`log/tail.rs`), which is read from the device, since the page cache may still have the bytes
+   of a sync that failed. Synced frames also count if the cache has the whole log, and are then merged at once. The log was durable up to the greatest of: any header's `synced`, any run's `FRAME`, and
+   `FRAME.synced`. Each later frame counts only if all its slices are there and its cells match their checksums. The
+   first that fails ends the log. If none counts, the log ends with the last frame that has all its records. Whatever
+   lies beyond the end is deleted only with the next frame, and no number of a synced frame is used again.
+2. **The tree** (`recover.rs`). Every run that is found goes into the tree, oldest first. Each subtree then takes the
+   records from `start` on that are newer than its run. Slices that are lost are passed over. A record that names a
+   deleted heap does no harm, because a newer run or a later record has replaced that cell.
+3. **The root.** The tree must give the last frame's root. Every cell is also compared with its hash whenever it is
+   read, so nothing above has to be trusted for an answer or a vote to be right.
+
+If the tree gives another root, recovery imports the *crown* (`draft/crown.rs`): the top 8 to 13 levels of the head, or
+fewer in a small state. It follows the records of each frame that changes the root. It is repeated 16, 32, 64 and so on
+frames later, and before the log could drop it. Only the parts whose hashes differ from it are masked.
+
+If a frame or a run is missing, the store merges and seals nothing until the search through all cells has ended, and
+hashes every cell before sending it to a peer. While it runs, it also keeps all runs and heaps that it found until
+every key has a piece.
+
+| Lost | Costs the head | Costs the pieces |
+|---|---|---|
+| A cell's bytes | That cell | That cell |
+| A sector of the log | The parts of the crown in which its records lie, about 100 for each slice. All but those cells count again once a peer shows their paths | Nothing |
+| The last frames, although they were synced | It opens at the last frame that is left, and its owner applies the later blocks again. Ranges that were merged since are stale. With no frame left there is no head until a jump | Nothing. They may be newer than the head |
+| A run's hashes | Nothing: they are computed from its cells | Nothing |
+| The rest of a run's outline | Its part of the crown | Nothing |
+| A whole run or heap | Its cells, and for a run its part of the crown | Its cells |
+| One copy of any page of a seal | Nothing | Nothing. The range is sealed again |
+| A whole seal | Nothing | That piece, until the range is sealed again |
+
+- **Writing.** A block and any number of downloaded subtrees are prepared in parallel, with no lock held (`store/draft.rs`).
+  If merging lags until the edits take a quarter of the memory budget, first downloads and then blocks wait for it.
+- **Versions.** The state after a block that is not yet final is that block's paths in memory. Each of the 120 old versions is
+  the newest one with the later changes undone (`store/tree/history.rs`). A restart brings back 16.
+- **Cache.** A state that fits in memory is read through the page cache. A larger one bypasses that, and has a cache of at most 256 MB.

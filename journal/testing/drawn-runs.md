@@ -8,7 +8,7 @@
 - **Status.** Current. `rough` still fails: with [flow control](../consensus/flow-control.md), one seed gave 9.8 s, but five new ones
   gave 25 s and more. [The benchmarks](../runs/benchmarks-until-385e602.md#large-networks-while-things-go-wrong) have the latest runs.
 
-Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../../docs/lab.md#drawn-outages) is the
+Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](#the-rule-in-detail-at-fae65c84) is the
 manual.
 
 ## The problem
@@ -62,3 +62,20 @@ says otherwise.
 
 A plan cannot allow for a machine that vanishes. One run with exactly f validators away was void, because four more
 machines were lost and the chain halted.
+
+## The rule in detail, at `fae65c84`
+
+Runs that need no liar and no next protocol use what `cargo install` makes: a release build with the default features. In the short form, the others
+use the tests' build, which checks overflows. The seed gives half of all runs an MTU of 1,500, and so QUIC, and a third both fees.
+The first line of a run's `lab.log` is its command.
+
+**`random-N`** is drawn from the seed, with 4 to 22 validators, up to 4 followers, and three rounds of 6 to 12 faults. Some rounds add an upgrade or f colluding
+validators. [`plan.py`](../../checker/faults/plan.py) keeps within [the assumptions](../../docs/promises.md#what-all-promises-assume), except that it may wipe most of two retired sets at once.
+
+**`damage-N`** (`cargo xtask faults --damage 6 'damage-*'`) rots another part of every node's files. In the end a new node must get every
+account and block. By chance the same cell can be lost everywhere, so `cargo xtask test` draws no such run.
+
+**Drawn outages.**
+
+An `outages` step draws groups of nodes that crash, lose power, are wiped, paused or cut off, and come back. Their outages overlap.
+Only one group is cut off at a time, and at most f nodes are wiped within two minutes. `scenarios/rough.toml` is an example, and needs `--features adversary`. On one machine, add `--validators 13 --accounts 2000000`.

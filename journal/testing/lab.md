@@ -120,3 +120,54 @@ full, and a test starts two nodes that look alike.
 
 The lab has run only as root: on our machine no other user may open `/dev/net/tun`, so the path through a user
 namespace is untried. Links have no jitter or reordering. Memory is not capped.
+
+## The rule in detail, at `fae65c84`
+
+- **`[network]`** sets the nodes, their cores and the accounts. The *joiners* are the blank validators and all followers.
+  With `processors = ["host", "avx2_sha", "avx2"]` the nodes run as those in turn. That hides AVX-512, and for `avx2` the SHA instructions too, from unchanged nodes.
+  It needs `cpuid_fault` in `/proc/cpuinfo`. A real older processor is slower still.
+- **`[links]`** sets delays, bandwidth and loss. The lab then carries the nodes' IP packets, so TCP's slow start, queues and
+  losses are real. Its own traffic is never delayed or cut. Nodes use QUIC only at an `mtu` of up to 9,052. If the report says that the lab
+  delivered packets over a few milliseconds late, the machine was too busy.
+- **`[load]`** sends signed transfers at a `rate` that does not fall when the chain slows down. By default 90% of the senders and
+  receivers are among 5% of the accounts. A transfer that is not final after five blocks is sent again unless its node says that it holds it, which is believed for 32. With `asks = false` no node is asked.
+- **`[watch]`** sets how often each node is queried.
+- **`[limits]`** bounds [the figures](../../docs/lab.md#limits).
+
+ These are the others:
+
+| Limit | Bounds |
+|---|---|
+| `fetched_twice`, `refill` | The extra bytes of an interrupted fill, and the bytes to be complete again, as shares of an undisturbed fill |
+| `blocks_filled` | What the blocks that [left a backlog](../../checker/README.md#when-blocks-are-too-small) held, as a share of what they had room and transfers for under the limit in genesis. Nothing is excused, and a window without a backlog fails |
+| `jumps` | How often a node on duty skipped blocks |
+| `state_growth` | The growth of the state on disk, from a window's middle third to its last |
+| `slowdown` | The share by which the first join worsened the block rate and the p99 of finality |
+| `busiest_server` | The most that a full node sent during the first join, over their mean |
+
+With `--attach DIR`, the lab drives nodes that someone else runs, through their API alone. `DIR` is what `kestrel testnet` writes. The
+chain must have no transfers yet. Set delays and bandwidth on the machines themselves. `--at` says when a named step will happen:
+
+    # On each machine, with the same seed. Node 15 waits until the Unix time $T.
+    kestrel testnet net --validators 16 --blank 1 --accounts 20000000 --seed $S --hosts hosts --only $I
+    kestrel run --home net/node$I
+
+    # On the lab's machine, at least 130 s before $T.
+    kestrel testnet net --validators 16 --blank 1 --accounts 20000000 --seed $S --hosts hosts --only 15
+    kestrel-lab run scenarios/join.toml --out out --attach net --at join=$T
+
+For a longer timeline, `kestrel-lab plan` prints each step's time, action, nodes and arguments. Carry those out from `$T` on, and give the lab the same seed:
+
+    $ kestrel-lab plan scenarios/one-core/power-cut.toml --seed $S --validators 7
+    0.00    start  0,1,2,3,4,5,6
+    141.27  kill   2,5  how=power_cut
+    175.80  start  2,5
+    $ kestrel-lab run scenarios/one-core/power-cut.toml --seed $S --out out --attach net --start $T
+
+- A plan needs the machines' clocks to agree. It counts a block as a second, and cannot name the `leader` or the `aggregators`, or wait for a node's progress.
+- The lab can detect a `start` or a `kill`, though that leaves out the time until the API opens. Other steps need a time, and nodes' numbers.
+- The lab cannot cut a node off. For a full audit, end the timeline with a planned `partition`, a wait and an `audit`.
+- CPU time, heap and disk are not known, so take those limits away.
+- The lab's distance from a node is part of every time, so put it beside the joiner.
+- To make a computed state only once, copy its `--filler-file` to the other machines.
+- For hundreds of nodes, use the `[watch]` of `herd-300`. The checker needs `background_probes` of 1 or more to judge duty.

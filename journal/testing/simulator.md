@@ -76,3 +76,12 @@ from 0 upwards with four validators, for 200 s, which was 10 to 12 seeds. [A lat
 | `blank-words-count`, `fence-without-poll` | **Missed.** By their descriptions they need a quorum with lost disks, and a storm takes at most f |
 | `guard-ignores-fence` | **Missed.** It needs a wipe between a `finalize` and that view's timeout, which is rare |
 | `history-unsynced` | **Missed.** The audit's power cut comes after it has read the blocks, and it allows a node that has lost its block to say `opening` |
+
+## The rule in detail, at `fae65c84`
+
+A network has 4 to 30 validators, mostly 7 or fewer, up to 20,000 accounts, and about 10 transfers a second, some in bundles. One in four begins with protocol 2, and tries to switch. Its faults are:
+
+- stops, kills, power cuts, pauses, and threads that wait for a core;
+- wiped and old disks, rot, bad sectors, read errors, failed and slow syncs, and full disks;
+- partitions, and thin and lossy links;
+- steps of the wall clock, lies about state, changes of the set, and bursts of transfers.

@@ -59,7 +59,7 @@ In a small network it came to 4.4 to 5.2 µs a transfer, near the profile's 6. A
 
 ## Small blocks beside a backlog
 
-After an overload, blocks of `728ee5cb` stayed small beside tens of thousands of valid transfers, and no judge looked at their size. [The rule](../../docs/testing.md#when-blocks-are-too-small) has to tell that from the small blocks that are allowed.
+After an overload, blocks of `728ee5cb` stayed small beside tens of thousands of valid transfers, and no judge looked at their size. [The rule](../../checker/README.md#when-blocks-are-too-small) has to tell that from the small blocks that are allowed.
 
 | Option | Verdict, by reasoning |
 |---|---|

@@ -1,4 +1,4 @@
-"""Blocks do not stay small beside a backlog (P43). docs/testing.md lists what this lets pass."""
+"""Blocks do not stay small beside a backlog (P43). checker/README.md lists what this lets pass."""
 
 from itertools import accumulate
 from math import inf

@@ -53,3 +53,14 @@ let the leaders pass their turns after a restart, and make a validator abstain o
 those with no liar fail without the wakes. The test of 500 views beside them counts open files, also after a restart, and fails without
 their bound. The tests of `pacing/rest.rs` simulate a month, and one of them fails without the limit on a rest.
 No test measures the memory.
+
+## The rule in detail, at `fae65c84`
+
+A quorum may be able to time views out and unable to finalize, as when f validators are down and one abstains. The engine
+keeps all those views, and a validator that returns must fetch a certificate for each, [16 in a message](bug-slow-return-to-a-halt.md).
+
+So after 64 views without finality, every eighth view is a *rest*, in which validators [hold their votes back](bug-long-halt-exhausts-files.md). A rest
+lasts 2.5 s in the halt's first minute, and then half as long as the halt has, up to five minutes or a hundredth of the
+halt, whichever is more. Rests are short again for 30 s after another validator connects or says that it can vote,
+which each may do eight times in a halt, and again after ten minutes of silence. After 128 shortened rests in one halt, a validator that reconnects shortens only the next rest, and ten minutes of silence no longer let it do so more than eight times.
+A rest also ends when [congestion has cleared](bug-halt-outlasts-congestion.md), [a slow disk has recovered, or withheld `finalize` votes come](bug-halt-outlasts-a-liar-or-a-disk.md).

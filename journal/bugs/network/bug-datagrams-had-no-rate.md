@@ -13,6 +13,6 @@ that carries votes. In a test, all of 512,000 reached QUIC in 0.11 s.
 **Cost.** Two locks for each batch of datagrams, and one for each read and write. Validators behind one address share its rate.
 
 **What remains.** A dropped datagram has still passed the socket's buffer. A validator that can forge source addresses can use up another's rate.
-Either looks like heavy loss, which [moves that path to TCP](../../../docs/network.md#slow-links-and-odd-hosts) (reasoned).
+Either looks like heavy loss, which [moves that path to TCP](../../network/ordinary-hosts.md#the-rule-in-detail-at-fae65c84) (reasoned).
 
 **Test.** `an_address_gets_only_the_datagrams_that_it_earns_and_takes_none_from_another`.
