@@ -25,7 +25,7 @@ when the one before is notarized. The time that is gained pays off lost time, an
 
 A block counts as full within a 64th of the limit. Some transfers do not apply, and to replace the last few would take another round of taking and reading.
 
-**Only at the highest limit.** Governors who set a lower one mean a rate, which slow validators rely on. 65,534 keeps the old pace.
+**Only at the highest limit.** Governors who set a lower one mean a rate, which slow validators rely on. 65,406 keeps the old pace.
 
 ## What counts blocks as seconds
 
