@@ -29,6 +29,10 @@ Only the chosen ones were built.
 The transcripts did their job: both machines passed all of them at the first run, and then all jobs on real nodes.
 Of 21 faults that we planted in the two clients, the vectors and transcripts missed one in each: a statement that ignores a debit's nonce. Between anchors the count of debits shows the same, so a case without an anchor was added.
 
+**KI105 was looked at again, and stays.** To save only "paid at this height" is not enough: a lost row's successor takes its nonce from the outcomes of the rows before it, so those must be saved too, and merged between copies.
+A saved outcome must also be checked against a later chain, and [one that was not](../bugs/clients/bug-cancel-that-a-refounding-voided.md) gave a wrong answer. That is the Rust library's `Run` and most of its `pay`, about 500 lines, twice more. None of it was built.
+`open` is true meanwhile, and pays nothing twice.
+
 ## Speed
 
 10,000 payments to new addresses with checksums, and then their balances. Five nodes of a test build and the client shared four cores of a busy machine, with fees of 1 and 10.

@@ -201,14 +201,21 @@ pub enum RunError {
          node that keeps the history"
     )]
     Dropped,
+    #[error(
+        "its cancel is in a block that this chain has left out, so a copy of it can be paid here: \
+         cancel it again"
+    )]
+    CancelUndone,
 }
 
 impl RunError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::Record(_) | Self::Foreign | Self::Undecided(_) | Self::MaybePaid { .. } => {
-                ErrorKind::Mistake
-            }
+            Self::Record(_)
+            | Self::Foreign
+            | Self::Undecided(_)
+            | Self::CancelUndone
+            | Self::MaybePaid { .. } => ErrorKind::Mistake,
             Self::Gap { .. } | Self::Dropped => ErrorKind::Unavailable,
             Self::OtherSet | Self::Contradicted(_) => ErrorKind::Lie,
         }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::{
     files,
     folder::{Entry, Label},
-    keeper::Keeper,
+    keeper::{Keeper, warn},
     payer::Payer,
     payroll, proposal,
     verdict::{Never, describe},
@@ -114,6 +114,7 @@ impl Cancel {
         label.is_unheard = false;
         let mut keeper = Keeper::of(&payer.folder, &payer.genesis, &mut label);
         payer.client.cancel(&*payer.key, &mut payment, &mut keeper).await.context(OPEN)?;
+        warn(payer.folder.note_ending(&label, &payment));
         conclude(&payment, label.is_payroll)
     }
 }

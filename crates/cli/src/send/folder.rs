@@ -181,6 +181,17 @@ impl Folder {
         self.write(&label.place.0, &Entry { label, payment })
     }
 
+    /// Saves a named payment that has ended under its ticket too, where a copy of its file with another name finds it.
+    pub fn note_ending(&self, label: &Label, run: &Run) -> Result<()> {
+        if !label.is_named || !run.is_signed_for_good() {
+            return Ok(());
+        }
+        let (name, is_payroll) = (ticket(run).to_string(), label.is_payroll);
+        let (place, label) =
+            (Place::of(&name, &[]), Label { name, is_payroll, ..Label::default() });
+        self.write(&place.0, &Entry { label, payment: run })
+    }
+
     /// Takes back a payment that has not been sent, and that nobody has heard of.
     pub fn remove(&self, label: &Label) {
         // If that fails, an equal command is refused, which is safe.

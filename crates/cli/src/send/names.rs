@@ -119,9 +119,13 @@ impl Payer {
             payment.merge(held.payment, &self.genesis);
             label = Label { file: label.file, ..held.label };
         }
-        // An earlier release's record may hold it under no name.
+        // An earlier release's record may hold it under no name, and so does a cancel.
         if let Some(held) = self.folder.find(&ticket(&payment).to_string(), &[])? {
-            payment.learn(&held.payment);
+            if held.payment.is_signed_for_good() {
+                payment.merge(held.payment, &self.genesis);
+            } else {
+                payment.learn(&held.payment);
+            }
         }
         Ok(Entry { label, payment })
     }

@@ -196,7 +196,7 @@ fn a_split_that_is_left_open_after_it_has_lost_its_first_nonce_does_not_hold_up_
     assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 3]);
 }
 
-/// A known issue: nothing on the new chain tells of the cancel.
+/// A known issue that no design can fix: nothing that the copy reads tells of the cancel.
 #[test]
 #[should_panic(expected = "a copy has paid")]
 fn no_copy_pays_after_a_refounding_that_has_voided_its_cancel() {
@@ -208,6 +208,33 @@ fn no_copy_pays_after_a_refounding_that_has_voided_its_cancel() {
     wallet.switch();
     wallet.shell.output(&line.replace("order", "copy --record other"));
     assert!(wallet.chain().paid_to(FRIEND).is_empty(), "a copy has paid");
+}
+
+#[test]
+fn a_voided_cancel_is_not_vouched_for_and_made_again_it_ends_every_copy_or_is_too_late() {
+    for is_late in [false, true] {
+        let (mut wallet, line) = (switched(), send(1, "--once order"));
+        let copy = line.replace("order", "copy --record other");
+        leave_open(&wallet, &line);
+        ["copy", "beside"].iter().for_each(|it| wallet.shell.write(it, wallet.shell.read("order")));
+        wallet.shell.ok("cancel order --key my.key");
+        wallet.refound(1);
+        wallet.switch();
+        leave_open(&wallet, "cancel order --key my.key");
+        for file in ["order", "beside"] {
+            assert!(wallet.failure(&line.replace("order", file)).1.contains("cancel it again"));
+        }
+        wallet.shell.ok(&send(2, "--name next"));
+        if is_late {
+            wallet.shell.ok(&copy);
+            wallet.shell.fails("cancel order --key my.key", "too late");
+            assert_eq!(wallet.chain().paid_to(FRIEND), [2, 1]);
+        } else {
+            wallet.shell.ok("cancel order --key my.key");
+            [&line, &copy].into_iter().for_each(|it| drop(wallet.exit(it, 5)));
+            assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+        }
+    }
 }
 
 #[test]
@@ -271,7 +298,11 @@ fn a_cancel_ends_every_copy_also_of_a_payment_that_had_lost_its_nonce() {
         assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
         wallet.refound(1);
         wallet.switch();
+        // A copy that has not seen the cancel could be paid on this chain.
+        assert!(wallet.failure(&line).1.contains("cancel it again"));
+        wallet.shell.ok("cancel order --key my.key");
         wallet.exit(&line, 5);
+        assert!(wallet.chain().paid_to(FRIEND).is_empty());
     }
 }
 

@@ -88,13 +88,21 @@ impl VerifyingClient {
     /// cancel beats a payment that lacks funds or an earlier nonce, and races any other.
     ///
     /// It pays 1 to oneself with every nonce up to the run's, which also ends any other payment with one of those.
+    /// A cancel that this chain has left out of the one before is made again.
     pub async fn cancel(
         &mut self,
         signer: &dyn Signer,
         run: &mut Run,
         record: &mut impl Record,
     ) -> Result<(), Error> {
-        self.settle(run, Some(record), Aim::Cancel(signer)).await
+        let Some(mut copy) = run.without_undone_cancels(self.trust().genesis()) else {
+            return self.settle(run, Some(record), Aim::Cancel(signer)).await;
+        };
+        // Saved any sooner, it would pass for an open payment, and be paid.
+        self.settle(&mut copy, None::<&mut NoRecord>, Aim::Cancel(signer)).await?;
+        *run = copy;
+        record.afterwards(run);
+        Ok(())
     }
 
     async fn settle<R: Record>(
@@ -197,6 +205,9 @@ impl VerifyingClient {
         if let Some(&ancestor) = genesis.ancestor(&chain) {
             if run.block.is_some_and(|it| it.0 == ancestor.height && it.1 != ancestor.digest) {
                 return Err(RunError::Contradicted(ancestor.height).into());
+            }
+            if run.without_undone_cancels(genesis).is_some() {
+                return Err(RunError::CancelUndone.into());
             }
             run.cut(&ancestor);
             return Ok(Some(ancestor));

@@ -176,6 +176,18 @@ impl Run {
         self.block = self.block.filter(|it| it.0 <= ancestor.height);
     }
 
+    /// The run as a copy would have it, if all its cancels came after the last block of its chain that goes on.
+    /// That copy would be signed anew.
+    pub(super) fn without_undone_cancels(&self, genesis: &Genesis) -> Option<Self> {
+        self.rows().find_map(|it| it.ended)?;
+        let last = genesis.ancestor(&self.chain(genesis)?)?.height;
+        let mut copy = self.clone();
+        for row in copy.rows_mut() {
+            row.ended.take_if(|(why, height)| *why == Ending::Cancelled && *height > last);
+        }
+        (!copy.is_signed_for_good()).then_some(copy)
+    }
+
     /// A nonce that the sender had reached by the ancestor's last block, as far as a cut run shows.
     pub(super) fn least_nonce(&self, ancestor: &Ancestor) -> u64 {
         let (first, last) = (&self.first, ancestor.height);
