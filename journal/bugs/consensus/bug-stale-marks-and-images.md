@@ -27,5 +27,7 @@ An independent tester (a model) attacked [the mark in memory](../../consensus/ma
 - **The rollback.** The old build leaves nothing outside the disk, so the image and the mark are exactly those of a sound restart. The runbook has the mark deleted.
 - **A replaced home waits for `promote`,** even if its successor has died, and in a halt for `--force`. `728ee5cb` went on by itself. Taking the key back as a blank home would do so too, but beside one liar among four and one validator that is behind,
   it would sign against a successor that is only cut off. This is reasoned, and was not run.
+  We looked again at a milder form: the home promotes itself, unforced, once a quorum has not seen its key for some time. That helps in no halt, which is where it is needed. And no timer tells a dead successor from one that restarts or is cut off.
+  Each takeover makes a lost disk, since the home lacks the successor's votes. So crashes, of which any number are allowed, would turn into lost disks, which A2 bounds, with no operator to count them. KI69 stays.
 
 Two drawn runs with three standbys, of 300 and 330 s, mixed failovers, pauses, one-way cuts, reboots, wipes and returning primaries. They met no fork, conflicting vote or wrong answer in 501 blocks and 10,946 answers.

@@ -1,7 +1,7 @@
 # What a tester found in refounding and in the gates
 
 A home now refuses to begin a chain on which it has been, whichever genesis file it holds, and a node refuses the blocks of another chain. Before, three of four founders
-could give one chain id a second history. An independent tester (a model) found five faults in refounding, which are fixed, and one in a gate, which is open.
+could give one chain id a second history. An independent tester (a model) found five faults in refounding, which are fixed, and one in a gate, which was fixed later.
 It ran real processes, in homes that `kestrel init` had made.
 
 | Fault | How it showed | Cause | Now |
@@ -18,7 +18,7 @@ We chose the first header over a file that names the chain, since the disks that
 
 **`safe-to-stop` passes beside a liar that sends nothing to one other validator** (`--misbehave starve`). The leaver sees all votes, and five blocks become final without it. Yet after the stop
 no block came in 20 s, and without the liar the chain went on. [The rehearsal](../operating/bug-margin-counts-a-liar.md) withholds only `finalize` votes, so the leaver meanwhile goes on with all else that it does for the shunned validator.
-We did not find out which part of that is missed. To rehearse all of it would let any caller take a validator off the mesh.
+That has since been [found and fixed](../operating/bug-gate-overlooked-a-lease.md).
 
 **A founder whose whole home is lost can still take a founder's way twice,** as it can load a first genesis twice. Three such keys of four made a second history. Nothing on those machines knows better, so the manual forbids it.
 
@@ -32,4 +32,4 @@ We did not find out which part of that is missed. To rehearse all of it would le
 | Gates beside nodes of `728ee5cb`, among 4 and 22, with three keepers at once, and beside three other kinds of liar | None allowed a halt or the wipe of a needed copy |
 | Callers that asked three of four validators for leave five times a second | The chain kept 1.0 blocks a second. The fourth waited 224 s for its turn |
 
-**Tests.** They are in `cli/tests/cli/backups/refounding.rs`. The open gate is an expected failure in `margin.rs`.
+**Tests.** They are in `cli/tests/cli/backups/refounding.rs`. That of the gate is in `margin.rs`.

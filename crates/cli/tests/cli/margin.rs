@@ -306,10 +306,8 @@ fn a_stop_that_the_gate_allows_beside_a_liar_does_not_halt_the_chain() {
     stop_if_allowed_beside("stall_finality");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[cfg(feature = "adversary")]
-#[should_panic(expected = "the gate has halted the chain")]
 fn a_stop_that_the_gate_allows_beside_a_liar_that_shuns_a_third_does_not_halt_the_chain() {
     stop_if_allowed_beside("starve");
 }
@@ -320,7 +318,14 @@ fn stop_if_allowed_beside(lie: &str) {
     let _liar = shell.start_node(&home(3), &format!("--misbehave {lie}"));
     let [_one, _two, leaving] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
     let mut wait = shell.start("wait --for safe-to-stop --timeout 2m --home net/node2", "wait.log");
-    eventually(|| !wait.is_running() || shell.read("wait.log").contains("withheld its votes"));
+    eventually(|| {
+        let said = shell.read("wait.log");
+        // Links may be lacking at the start too. A gate that overlooks this liar passes by block 15.
+        let stays_shut =
+            said.lines().last().is_some_and(|it| it.contains("cannot reach each other"))
+                && shell.get(0, "/v1/status").1["height"].as_u64() > Some(20);
+        !wait.is_running() || said.contains("withheld its votes") || stays_shut
+    });
     if !wait.is_running() && wait.wait().success() {
         drop(leaving);
     }

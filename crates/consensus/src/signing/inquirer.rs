@@ -249,6 +249,12 @@ impl Inquirer {
         loop {
             if let Some((roster, round)) = self.progress.current() {
                 let (open, now) = (self.links.connections(), clock::now());
+                // In a large set a lease may run out before its turn to be renewed.
+                let lap = spacing(roster.set.len(), false) * roster.set.len() as u32;
+                let answers =
+                    |it: &&_| self.leases.lock().get(*it).is_some_and(|it| now < *it + lap);
+                let answering = open.iter().map(|(peer, _)| peer).filter(answers).map(Into::into);
+                *self.status.peers_answering.lock() = answering.collect();
                 let open = Vec::from_iter(open.into_iter().map(|(peer, id)| {
                     let is_overdue = self.leases.lock().get(&peer) <= Some(&now);
                     (peer, Connection { id, is_overdue })

@@ -63,7 +63,7 @@ struct State {
     source: Source,
     /// This counts those too of whom only other validators tell.
     others_suffice: bool,
-    /// The validators to which this one has a link of its own on the mesh.
+    /// The validators to which this one has a link of its own on the mesh, on which they answer it.
     links: BTreeSet<MeshKey>,
     reports: VecDeque<Report>,
     calls: BTreeMap<MeshKey, Calls>,
@@ -267,8 +267,8 @@ impl Participation {
             state.calls.retain(|key, _| set.index_of(key).is_some());
             state.own_votes.is_stalled = consensus.is_some_and(Handle::stalled);
             state.home_sync_time = consensus.map(Handle::home_sync_time).unwrap_or_default();
-            let links = consensus.and_then(Handle::peers_signing).unwrap_or_default();
-            state.links = links.into_iter().map(|(key, _)| key).chain([own]).collect();
+            let links = consensus.map(Handle::peers_answering).unwrap_or_default();
+            state.links = links.into_iter().chain([own]).collect();
             let reports = state.reports_on(&set);
             let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
             let hearsay = Signers::new(&set, &reports, &certified, now);
