@@ -204,10 +204,10 @@ fn take_reply(
     Ok(accept(shared, &headers, &headers))
 }
 
-/// Notes true `headers`, highest first, once those that are `new` to the files are written. Returns the
+/// Notes true `headers`, highest first, once those that are `new` to the files are kept. Returns the
 /// lowest height.
 fn accept(shared: &Shared, headers: &[Header], new: &[Header]) -> Option<u64> {
-    let written = shared.archive.put_headers(new);
+    let written = shared.archive.keep_headers(new);
     written.inspect_err(|error| tracing::warn!(%error, "cannot write old headers")).ok()?;
     headers.iter().try_for_each(|header| shared.link(header, false)).ok()?;
     Some(headers.last()?.height)
@@ -247,7 +247,7 @@ fn own_certified(shared: &Shared, within: Heights) -> Option<u64> {
         shared.halt(Conflict { height, held: block.digest(), other: None });
         return None;
     }
-    shared.archive.put_headers(std::slice::from_ref(block.header())).ok()?;
+    shared.archive.keep_headers(std::slice::from_ref(block.header())).ok()?;
     shared.link(block.header(), true).ok().map(|()| height)
 }
 

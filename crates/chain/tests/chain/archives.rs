@@ -12,7 +12,8 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use kestrel_chain::{Absent, AccountIndex, Archives, Credentials, Place, Wanted};
+use kestrel_chain::{Absent, AccountIndex, Archives, Credentials, Folders, Place, Wanted};
+use kestrel_disk::{Disk, MemoryDisk};
 use kestrel_ledger::{Action, Address, Block, Signature, Tip, Transfer, Trust, testing};
 use kestrel_trie::Hash;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
@@ -22,7 +23,7 @@ use tempfile::TempDir;
 use crate::{
     minio::Minio,
     repair::missing,
-    world::{FOLLOWER, Node, Options, World, eventually, via},
+    world::{FOLLOWER, Node, Options, World, eventually, happens, via},
 };
 
 const FILE: u64 = 1024;
@@ -270,6 +271,61 @@ async fn a_keeper_is_a_second_place_but_what_a_piece_needs_stays() {
     // A piece of a peer may need them again.
     node.chain.download(20..=50).await.unwrap();
     assert_eq!(node.chain.block(20).await.unwrap(), long.blocks[20]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_filled_while_the_archives_were_away_gets_room_at_the_next_start() {
+    fill_and_restart(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_whose_set_has_changed_since() {
+    fill_and_restart(true).await;
+}
+
+async fn fill_and_restart(set_changes: bool) {
+    let (mut long, disk) = (Long::new(), MemoryDisk::new());
+    let on = |disk: &MemoryDisk, options| {
+        let folders =
+            Folders { archive: Arc::new(disk.clone()), voted: Arc::new(MemoryDisk::new()) };
+        Options { folders: Some(folders), ..options }
+    };
+    let peer = long.start(0, Options::default(), Vec::new(), 0);
+    let node = long.world.start(FOLLOWER, on(&disk, Options::default()));
+    long.grow(FILE + 195, &[&node, &peer]).await;
+    node.chain.flush().await.unwrap();
+    // The last blocks find room, and their headers do not.
+    disk.refuse_writes("0000000001.headers-v1");
+    long.grow(FILE + 202, &[&node, &peer]).await;
+    node.chain.flush().await.unwrap();
+    drop(node);
+    disk.list().unwrap().iter().for_each(|it| disk.open(it).unwrap().sync().unwrap());
+    let disk = disk.synced_copy();
+    disk.set_capacity(Some(disk.used_bytes()));
+    if set_changes {
+        let change = long.world.committee.change(Action::Add(testing::candidate(4)));
+        let tip = long.world.committee.extend(Hash([1; 32]), Vec::new(), vec![change]);
+        long.blocks.push(tip.block.clone());
+        peer.add(&[tip]).await;
+    }
+    // With certificates of their own, since one is a handover.
+    let tips = long.world.grow(40).to_vec();
+    peer.add(&tips).await;
+
+    let node = long.world.start(FOLLOWER, on(&disk, via(&[&peer])));
+    let dirs = [in_memory(), TempDir::new().unwrap()];
+    let places = Vec::from_iter(dirs.iter().map(|it| folder(it.path())));
+    node.reaches(peer.height()).await;
+    node.chain.use_archives(Archives { places, bound: 1, newest: NEWEST, own_device: None });
+    node.chain.drop_old_blocks().await;
+    let files = || disk.list().unwrap().into_iter().filter(|it| it.contains(".blocks")).count();
+    assert!(happens(async || files() == 1).await, "the disk stays full");
+
+    disk.set_capacity(None);
+    node.chain.allow_backfill(true);
+    peer.add(long.world.grow(1)).await;
+    eventually(async || missing(&node) == Some(0)).await;
+    long.assert_serves(&node, FILE - 10..=FILE + 202).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
