@@ -66,9 +66,13 @@ impl Fleet {
         assert!(self.running.remove(&node).unwrap().stop(Signal::TERM).success());
     }
 
+    pub fn kill(&mut self, node: u16) {
+        self.running.remove(&node).unwrap().stop(Signal::KILL);
+    }
+
     /// Kills the node and starts it again, as a supervisor would after a crash.
     pub fn crash(&mut self, node: u16) {
-        self.running.remove(&node).unwrap().stop(Signal::KILL);
+        self.kill(node);
         self.start([node]);
     }
 

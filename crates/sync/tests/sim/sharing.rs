@@ -306,6 +306,23 @@ fn a_disk_that_turns_slow_during_a_read_for_a_partner_is_found_out() {
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "it reads alone")]
+fn a_disk_that_has_lost_one_race_shares_as_soon_as_it_reads_again() {
+    simulate(async {
+        let mut nodes = Nodes::warm(4, millis(2)).await;
+        nodes.all[1].disk.set(30 * A_READ);
+        nodes.blocks(1).await;
+        nodes.all[1].disk.set(A_READ);
+        nodes.blocks(4).await;
+        let soon = nodes.blocks(3).await;
+        nodes.blocks(12).await;
+        assert_costs(&nodes.blocks(3).await, 0.6, 500);
+        assert!(soon[1].0 <= 0.6 * soon[0].0, "it reads alone: {soon:.2?}");
+    });
+}
+
 #[test]
 fn nodes_with_small_cells_send_nothing() {
     simulate(async {
