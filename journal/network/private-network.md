@@ -28,6 +28,26 @@ An independent reviewer (a model) started a follower that nobody had admitted, a
 - **A validator that has left stays admitted for an epoch.** At first it did not, and that [halted a chain](../runs/attacking-the-private-network.md).
 - **The server can no longer speak first,** since the caller's first byte says whether TLS follows. A test had waited for the server's settings to learn that it was accepted. It now opens one more connection and waits for those.
 
+## A validator that lacks the setting
+
+A validator or standby without `admitted` was given everything and served anybody, for ever if one `init` had lacked `--private` (KI108). **It now closes itself, with an empty list, once f + 1 validators have said that they are private.**
+They say so in their replies, over TLS, so each word has a key. The node notes it in the file `private` in its home, and is then closed from the first moment of each start.
+
+| Option | Why not, or why |
+|---|---|
+| Private nodes refuse it, unless a setting says that the chain is being closed | It gets every block over the mesh all the same, and would serve those |
+| It ends with an error | Closing a running chain would halt it |
+| A mark in genesis, or on the chain | The first helps no chain that is closed later, and the second needs a protocol |
+| It closes on one validator's word | One liar could shut every follower of a public chain out |
+| **It closes on the word of f + 1** | Built. One of those is honest. To be current it must hear from a quorum, so on a private chain it closes no later than that |
+
+Only a node whose config has `admitted` says so. If those that have closed themselves did too, they would keep each other closed, and a chain could not be opened again one node at a time.
+
+**The cost.** While a chain is being closed, the last validators close before their turn, and serve no follower until their config lists it. That then needs no restart.
+**What stays.** A blank node is open from its start until those replies, a few round trips, and for as long as it reaches no more than f private validators.
+
+The first form of the test in `net/tests/private.rs` failed since nodes greet their validators by themselves, and had closed before it asked.
+
 ## Not done
 
 A handshake waits in the strangers' queue, so under a flood a private validator's new connection can wait up to 2 s. An open one shows its pass out of turn.

@@ -125,6 +125,17 @@ impl Network {
         self.server.open_to_all.write().insert(id.name, is_open);
     }
 
+    /// Whether it was [bound](Self::bind_as) so, or has become so since: by [`Self::make_private`], or by itself
+    /// once over a third of the validators have said that they are.
+    pub fn is_private(&self) -> bool {
+        self.identity.privacy.is_private()
+    }
+
+    /// Closes a node that was not bound as a private one. Its list begins empty.
+    pub fn make_private(&self) {
+        self.identity.privacy.close();
+    }
+
     /// Replaces a [private](Self::bind_as) node's list, also for the connections that are open.
     pub fn admit(&self, keys: HashSet<[u8; 32]>) {
         self.identity.privacy.list(keys);

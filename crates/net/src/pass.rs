@@ -80,6 +80,11 @@ impl Passes {
         self.validators.contains_key(key)
     }
 
+    /// How many validators may lie.
+    pub(crate) fn faults(&self) -> usize {
+        self.validators.len().saturating_sub(1) / 3
+    }
+
     pub(crate) fn has_own(&self) -> bool {
         self.own.is_some()
     }

@@ -5,8 +5,14 @@
 //!
 //! A node that is not private would pass on to anybody what it is given. So a follower must say that it is
 //! private itself. A validator need not, so that a running network can be closed one node at a time.
+//! Instead it closes itself, with an empty list, once more validators say that they are private than can lie.
 
-use std::{collections::HashSet, fmt, time::Instant};
+use std::{
+    collections::HashSet,
+    fmt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Instant,
+};
 
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use parking_lot::{Mutex, RwLock};
@@ -23,8 +29,12 @@ use crate::{
 pub(crate) struct Privacy {
     pub(crate) tls: Option<Tls>,
     own: Key,
-    /// `None` unless this node is private.
-    listed: Option<RwLock<HashSet<Key>>>,
+    /// Whether its operator has made it private. Only that is told in replies, or no network could be opened again.
+    pub(crate) is_configured: bool,
+    /// Whether it has become private since, and the validators whose replies say that they are.
+    is_closed: AtomicBool,
+    private_validators: Mutex<HashSet<Key>>,
+    listed: RwLock<HashSet<Key>>,
     recent: RwLock<HashSet<Key>>,
     /// The validators that have refused a call without TLS.
     insisting: Mutex<HashSet<Peer>>,
@@ -36,32 +46,46 @@ impl Privacy {
         Self {
             tls: Some(Tls::new(own).expect("any 32 bytes are an Ed25519 key")),
             own: own.public_key()[..].try_into().expect("it has 32 bytes"),
-            listed: listed.map(RwLock::new),
+            is_configured: listed.is_some(),
+            listed: listed.unwrap_or_default().into(),
             ..Self::default()
         }
     }
 
     pub(crate) fn is_private(&self) -> bool {
-        self.listed.is_some()
+        self.is_configured || self.is_closed.load(Relaxed)
+    }
+
+    pub(crate) fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+    }
+
+    /// Notes whether a reply from the holder of `key` said that it is private.
+    pub(crate) fn hear(&self, key: Key, is_private: bool, passes: &Passes) {
+        if !self.is_private() {
+            let mut keys = self.private_validators.lock();
+            keys.insert(key);
+            keys.retain(|it| passes.is_member(it) && (is_private || *it != key));
+            if keys.len() > passes.faults() {
+                self.close();
+            }
+        }
     }
 
     pub(crate) fn list(&self, keys: HashSet<Key>) {
-        if let Some(listed) = &self.listed {
-            *listed.write() = keys;
-        }
+        *self.listed.write() = keys;
     }
 
     pub(crate) fn set_recent(&self, keys: impl Iterator<Item = Key>) {
-        if self.is_private() {
-            *self.recent.write() = keys.collect();
-        }
+        *self.recent.write() = keys.collect();
     }
 
     /// Whether the holder of `key` may be told everything. Its own key is that of its standby too.
     pub(crate) fn admits(&self, key: Option<Key>, passes: &Passes) -> bool {
-        let Some(listed) = &self.listed else { return true };
-        let is_listed = |key| [listed, &self.recent].iter().any(|it| it.read().contains(&key));
-        key.is_some_and(|it| it == self.own || passes.is_member(&it) || is_listed(it))
+        let is_listed =
+            |key| [&self.listed, &self.recent].iter().any(|it| it.read().contains(&key));
+        !self.is_private()
+            || key.is_some_and(|it| it == self.own || passes.is_member(&it) || is_listed(it))
     }
 
     /// The same for a caller, which says whether it is private.

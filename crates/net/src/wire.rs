@@ -21,7 +21,8 @@ const NETWORK_HEADER: &str = "kestrel-network";
 /// Replies have it too.
 pub(crate) const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
-const PRIVATE_HEADER: &str = "kestrel-private";
+/// Replies have it too, if the config says so.
+pub(crate) const PRIVATE_HEADER: &str = "kestrel-private";
 pub(crate) const TICKET_HEADER: &str = "kestrel-ticket";
 
 /// Large enough to be cheap, small enough that a short reply soon passes a long one.

@@ -117,9 +117,7 @@ async fn validators_work_together_while_only_some_are_private() {
     }
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[tokio::test]
-#[should_panic(expected = "a stranger is answered")]
 async fn what_a_private_node_tells_a_validator_that_is_not_private_reaches_no_stranger() {
     let nodes = [node(0, Some(&[])), node(1, None)];
     let set = Vec::from_iter((0..).map(key).zip(nodes.iter().map(|it| it.address().clone())));
@@ -130,4 +128,24 @@ async fn what_a_private_node_tells_a_validator_that_is_not_private_reaches_no_st
     let is_told = call(&nodes[1], nodes[0].address(), ECHO, SECRET).await.is_ok();
     let tells = call(&node(2, None), nodes[1].address(), ECHO, SECRET).await.is_ok();
     assert!(!(is_told && tells), "a stranger is answered");
+}
+
+#[tokio::test]
+async fn a_validator_closes_itself_for_more_than_can_lie_and_goes_on_with_the_open_ones() {
+    let nodes = [node(0, Some(&[])), node(1, Some(&[])), node(2, None), node(3, None)];
+    let set = Vec::from_iter((0..).map(key).zip(nodes.iter().map(|it| it.address().clone())));
+    for (index, node) in (0..).zip(&nodes) {
+        node.set_keys(&PrivateKey::from_seed(index), set.clone());
+    }
+    let stranger = node(4, None);
+    // Node 3 meets one that is configured, and one that has only closed itself.
+    let calls = [(2, 3), (2, 0), (2, 1), (2, 3), (3, 2), (3, 0)];
+    for (step, (from, to)) in calls.into_iter().enumerate() {
+        // A node greets its validators by itself, so it learns of each only now.
+        let met = calls[..=step].iter().filter(|it| it.0 == from).map(|it| it.1).chain([from]);
+        nodes[from].set_validators(met.map(|it| set[it].1.clone()));
+        assert_eq!(call(&nodes[from], nodes[to].address(), ECHO, SECRET).await, Ok(()));
+        let verdict = call(&stranger, nodes[from].address(), ECHO, SECRET).await;
+        assert_eq!(verdict.is_ok(), from == 3 || step < 2, "at step {step}");
+    }
 }

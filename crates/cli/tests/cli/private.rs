@@ -69,3 +69,31 @@ fn a_validator_that_leaves_sees_the_new_set_begin_and_is_shut_out_an_epoch_later
     eventually(|| fleet.height(4) >= handover + 14);
     assert!(fleet.height(0) <= handover + 10);
 }
+
+#[test]
+fn a_validator_without_the_setting_closes_itself_for_good_and_then_follows_its_list() {
+    let mut fleet = Fleet::new(4, 1, "--accounts 2000 --blank 1 --private");
+    let key = fleet.shell.ok("address --node net/node4/node.key");
+    (0..3).for_each(|it| fleet.set(it, "admitted", Some("[]")));
+    fleet.set(3, "admitted", None);
+    let refuses = |fleet: &Fleet| {
+        eventually(|| {
+            assert_eq!(fleet.height(4), 0, "a stranger is answered");
+            fleet.shell.read("net/node3.log").contains(&format!("refusing the node {}", key.trim()))
+        });
+    };
+    fleet.start(0..4);
+    fleet.wait(3, "--for complete");
+    fleet.wait(3, "--for voting");
+    fleet.start([4]);
+    refuses(&fleet);
+
+    // Now nobody tells it.
+    eventually(|| fleet.shell.read("net/node3.log").contains("has closed itself"));
+    (0..5).for_each(|it| fleet.stop(it));
+    fleet.shell.write("net/node3.log", "");
+    fleet.start([3, 4]);
+    refuses(&fleet);
+    fleet.set(3, "admitted", Some(&format!("[{:?}]", key.trim())));
+    eventually(|| fleet.height(4) > 0);
+}
