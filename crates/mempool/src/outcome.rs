@@ -17,6 +17,12 @@ pub enum Full {
     /// The pool has no room.
     #[error("the mempool is full")]
     Pool,
+    /// Much of the batch cannot apply, and its address has had its share of such.
+    #[error(
+        "much of this batch is final already, lacks funds or is badly signed, and this address has sent \
+         too much of that: read the senders' accounts, and leave out what cannot apply"
+    )]
+    Useless,
     /// One of its senders has no room.
     #[error("too many transfers from {0} are waiting")]
     Sender(Address),

@@ -19,6 +19,17 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
+    /// Those of the `senders` that the `state` at `height` settles.
+    pub fn of(
+        senders: impl IntoIterator<Item = Address>,
+        height: u64,
+        state: &Fragment,
+        fees: Fees,
+    ) -> Self {
+        let known = senders.into_iter().filter_map(|it| Some((it, account(state, &it)?))).collect();
+        Self { height, known, absent: HashSet::new(), fees }
+    }
+
     /// Whether the sender's account is known, and cannot pay for this unit, even if the
     /// recipients have accounts.
     pub fn refutes<'a>(&self, unit: impl IntoIterator<Item = &'a Transfer>) -> bool {

@@ -22,7 +22,7 @@ use crate::{
     Mempool, Unread,
     params::{SAMPLE, WASTE_A_BLOCK},
     pool::Origin,
-    select::{Accounts, account, exists},
+    select::{Accounts, exists},
 };
 
 /// What a final block adds to the clock of the allowance, which knows no other time.
@@ -144,9 +144,11 @@ impl Mempool {
         let host = self.0.host.get().filter(|_| !senders.is_empty()).and_then(|it| it.upgrade());
         let (height, state) =
             host.ok_or(Unread::Unavailable)?.accounts(&wanted, Some(origin)).await?;
-        let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?))).collect();
         let rules = self.next_rules();
         recipients.retain(|it| exists(&state, it, rules) == Some(false));
-        Ok(Accounts { height, known, absent: recipients, fees: self.0.genesis.fees() })
+        Ok(Accounts {
+            absent: recipients,
+            ..Accounts::of(senders, height, &state, self.0.genesis.fees())
+        })
     }
 }

@@ -291,6 +291,37 @@ impl Outbox {
     ) -> Result<usize, Full> {
         let batch = self.new_in(batch, history);
         let crowded = self.room_for(client, &batch, accounts, history)?;
+        Ok(self.put(client, batch, crowded, accounts, history))
+    }
+
+    /// The same for what was accepted before a stop. That had its room, so only the capacity counts.
+    pub fn put_back(
+        &mut self,
+        client: Client,
+        batch: &[Identified],
+        accounts: &Accounts,
+        history: &History,
+    ) {
+        if self.due() < self.config.capacity {
+            self.put(client, self.new_in(batch, history), Vec::new(), accounts, history);
+        }
+    }
+
+    /// Every record with its client, in the order in which they came.
+    pub fn all(&self) -> Vec<(Client, Transfer)> {
+        let mut entries = Vec::from_iter(self.entries.values());
+        entries.sort_by_key(|it| it.first_arrival);
+        entries.iter().flat_map(|it| it.records().map(|record| (it.client, *record))).collect()
+    }
+
+    fn put(
+        &mut self,
+        client: Client,
+        batch: Vec<&[Identified]>,
+        crowded: Vec<Address>,
+        accounts: &Accounts,
+        history: &History,
+    ) -> usize {
         let funded = batch.iter().filter(|unit| !accounts.refutes(records(unit)));
         let queued = funded.map(|unit| unit.len()).sum();
         self.evict_early(queued);
@@ -306,7 +337,7 @@ impl Outbox {
             }
         }
         self.evict_parked(crowded);
-        Ok(queued)
+        queued
     }
 
     /// Whether [`Outbox::add`] would refuse the batch.

@@ -144,7 +144,7 @@ fn what_is_adopted_does_not_stand_ahead_of_a_client() {
     assert!(pool.first(2).contains(&honest.1) && pool.forwarded(2).contains(&honest.1));
 }
 
-/// A known issue: a node that stops forgets what no peer adopts.
+/// A known issue: a node that stops for good forgets what no peer adopts.
 #[test]
 #[should_panic(expected = "some are forgotten")]
 fn a_peer_takes_on_a_whole_backlog_and_nonces_whose_earlier_ones_wait_elsewhere() {
