@@ -56,7 +56,23 @@ Now an incomplete leader looks for both paths first, for at most 500 ms, and oth
 | Make an empty block after the execution has failed | The view has timed out by then, and each of 300 leaders would have to learn that by itself |
 | Keep the leaves side by side, under one prefix | One hot path, and no cold one. But a receipt's key would no longer be a hash, and the store's cells and ranges assume that keys are spread evenly |
 
-What stays is KI96. If the range with the leaf of fees is lost on every disk, no payment passes until it is restored. That path is the best kept of all, since whoever has executed any block has it.
+### Storing the coming leaves
+
+**An incomplete validator now stores the paths of the next 72 blocks' leaves, every eight blocks.** So the three joiners execute the lost block again, and no byte of the protocol had to change.
+The path that a vote fetched was written only with its block's state, and so was lost with it. One that a query fetches is stored at once, and later blocks keep it linked to the root.
+
+| Option | Why not, or why |
+|---|---|
+| Sync each block's witness before the vote | It would also cover cold accounts. But that is 15 MB a block on the way to every vote |
+| Read further ahead for the vote | Those paths stay in memory, which is what a crash takes |
+| Put the next leaves into each witness | An empty block has none, and the test's chain is empty before its payment |
+| **Look them up as a query would, well ahead** | Built, in 15 lines. No crash sets a state back by more than 64 blocks. Each path is asked for about nine times, so one that a jump has unlinked comes again |
+
+It costs one new path a block, and 72 reads in eight blocks. Where paths are only logged, all 72 are fetched each time. We measured no cost at the real size.
+A block in a joiner's first seconds, or just after a jump or the switch, can still lack its path, as it can lack that of a cold account under any protocol.
+Test: `joiners_that_all_lost_a_block_with_a_trailer_execute_it_again_with_no_complete_node`, which was the expected failure.
+
+What stays of KI96 is outside the promises, which assume a peer with the state: with none, payments go on for about a minute, and then only at heights whose leaves somebody holds. If the range with the leaf of fees is lost on every disk, no payment passes until it is restored. That path is the best kept of all, since whoever has executed any block has it.
 
 ## The roll
 

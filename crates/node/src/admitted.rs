@@ -1,25 +1,47 @@
 //! Follows `admitted` in a private node's config, so that a key can be added or struck off without a restart.
+//! A node that has closed itself notes that in its home, so that it is closed from its next start on.
 
-use std::{collections::HashSet, path::PathBuf, time::Duration};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
+use kestrel_chain::durable;
 use kestrel_net::Network;
 use kestrel_work::blocking;
 
 use crate::{config::Config, home::read_config};
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// An empty file.
+const MARK: &str = "private";
+const CLOSED: &str = "over a third of the validators are private, so this node has closed itself and admits no \
+    follower: set `admitted` in its config. If the chain is open again, delete the file `private` in its home, \
+    and restart it";
 
 /// `None` if the node is not private.
 pub fn keys(config: &Config) -> Option<HashSet<[u8; 32]>> {
     config.network.admitted.as_ref().map(|keys| keys.iter().map(|it| it.0).collect())
 }
 
-/// A file that is half written, or wrong, leaves the list as it was. Only a restart opens or closes a node.
+/// Whether the node has closed itself before.
+pub fn is_marked(home: &Path) -> bool {
+    home.join(MARK).exists()
+}
+
+/// A file that is half written, or wrong, leaves the list as it was. Only a restart opens a node.
 pub async fn follow(home: PathBuf, network: Network, mut listed: Option<HashSet<[u8; 32]>>) {
-    let mut complaint = None;
+    let (is_configured, mut complaint) = (listed.is_some(), None);
     loop {
         tokio::time::sleep(PERIOD).await;
         let home = home.clone();
+        if !is_configured && network.is_private() {
+            listed.get_or_insert_default();
+            let home = home.clone();
+            // If that fails, it is tried again in a second.
+            blocking(move || is_marked(&home) || durable::replace(&home, MARK, &[]).is_ok()).await;
+        }
         let problem =
             match (blocking(move || read_config(&home)).await.map(|it| keys(&it)), &listed) {
                 (Ok(Some(read)), Some(before)) => {
@@ -33,6 +55,7 @@ pub async fn follow(home: PathBuf, network: Network, mut listed: Option<HashSet<
                 (Ok(Some(_)), None) => {
                     Some("this node answers anybody until it is restarted".into())
                 }
+                (Ok(None), Some(_)) if !is_configured => Some(CLOSED.into()),
                 (Ok(None), Some(_)) => {
                     Some("`admitted` is gone, and its last list holds until a restart".into())
                 }

@@ -45,6 +45,7 @@ mod stages;
 mod standby;
 mod state;
 mod state_link;
+mod unsettled;
 mod upstream;
 mod validator;
 
