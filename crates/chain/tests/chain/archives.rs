@@ -295,12 +295,13 @@ async fn fill_and_restart(set_changes: bool) {
     long.grow(FILE + 195, &[&node, &peer]).await;
     node.chain.flush().await.unwrap();
     // The last blocks find room, and their headers do not.
-    disk.refuse_writes("0000000001.headers-v1");
+    let file = disk.open("0000000001.headers-v1").unwrap();
+    let mut headers = vec![0; file.size().unwrap() as usize];
+    file.read(0, &mut headers).unwrap();
     long.grow(FILE + 202, &[&node, &peer]).await;
     node.chain.flush().await.unwrap();
     drop(node);
-    disk.list().unwrap().iter().for_each(|it| disk.open(it).unwrap().sync().unwrap());
-    let disk = disk.synced_copy();
+    file.truncate(0).and_then(|()| file.write(0, &headers)).unwrap();
     disk.set_capacity(Some(disk.used_bytes()));
     if set_changes {
         let change = long.world.committee.change(Action::Add(testing::candidate(4)));
