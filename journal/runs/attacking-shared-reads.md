@@ -37,7 +37,8 @@ We suspected the waiting for partners. But side by side, `5baa822c` was as late 
 The table's row is the first scenario again, with the same seed, once the machine was calmer.
 
 The logs showed a limit of the design. **A node whose disk loses one race to peers stops sharing for at least 12 s,** and for up to 138 s if it goes on losing. So a disk that would carry a quarter of the reads, but not all, may never come to share.
-Whether it should keep its partners meanwhile needs an idle machine.
+Whether it should keep its partners meanwhile needs an idle machine. In the simulation, such a node still read 0.93 of the keys five to seven blocks after one slow block, and 0.35 once it shared again:
+`a_disk_that_has_lost_one_race_shares_as_soon_as_it_reads_again` is expected to fail.
 
 ## Not tried
 

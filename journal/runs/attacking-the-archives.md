@@ -38,7 +38,7 @@ Listings still count without being read, so rot at the same heights in both arch
 
 A follower's disk was filled while an archive was away, and the node ended. With the archive back, two of two first starts ended again after 21 s and deleted nothing.
 The comparison with an archive needs proven headers, those are proven from the new tip down, and a header counts only once it is written. With 5 MB more, the disk was full again within 15 s.
-Nothing is lost. A fix could prove the old files from the node's own newest certified block. It is KI118.
+Nothing is lost. It was KI118, and [is fixed](../bugs/chain/bug-full-disk-proved-no-old-block.md).
 
 ## Tests that had stopped seeing a node's own copy
 
