@@ -6,7 +6,7 @@ mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::FutureExt;
 use kestrel_trie::{Key, Position};
@@ -24,7 +24,7 @@ use crate::lookup::{self, Lookups};
 use crate::params::driver::{
     COMPLETE_TICK, INCOMPLETE_TICK, REFRESH_PEERS, SIZE_DEADLINE, SIZE_SAMPLE,
 };
-use crate::peers::{CallId, PeerId, Peers, Probe};
+use crate::peers::{CallId, PeerId, Peers, Probe, Served};
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::Purpose;
@@ -37,8 +37,8 @@ enum Event {
     Probed(PeerId, Option<Probe>),
     /// One of the fill's probes.
     Timed(PeerId, fill::Queue, Option<Probe>),
-    /// With whether the peer says that it is complete, and how long it kept the request unless it refused.
-    Replied(CallId, PeerId, bool, Option<Duration>),
+    /// With whether the peer says that it is complete, and what it served unless it refused.
+    Replied(CallId, PeerId, bool, Option<Served>),
     Looked(CallId, Result<Found, Failure>),
     Sized(Option<f64>),
     Scanned(Option<Scan>),
@@ -171,9 +171,9 @@ impl<T: Transport> Driver<T> {
         let peers = &mut self.peers;
         match (event, &mut self.fill) {
             (Event::Probed(peer, answer), _) => peers.probed(now, peer, answer),
-            (Event::Replied(call, peer, complete, kept), _) => {
+            (Event::Replied(call, peer, complete, served), _) => {
                 peers.claims(peer, complete);
-                self.lookups.on_arrival(now, call, kept, peers);
+                self.lookups.on_arrival(now, call, served, peers);
             }
             (Event::Looked(call, outcome), _) => {
                 self.calls.remove(&call);

@@ -7,14 +7,14 @@ mod stripe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_limit::Flow;
 use kestrel_trie::{Hole, LoosePaths};
 
 use self::job::Job;
 use crate::check::{Failure, Found};
-use crate::peers::{CallId, PeerId, Peers};
+use crate::peers::{CallId, PeerId, Peers, Served};
 use crate::priority::Priority;
 use crate::wire::{Extent, Target};
 
@@ -106,15 +106,15 @@ impl<W> Lookups<W> {
         self.jobs.entry(call.0).and_modify(|job| job.on_sent(call, flow));
     }
 
-    /// A reply is here, and is being checked. It says how long the server `kept` the request, if it has paths.
+    /// A reply is here, and is being checked. `None` if it has no paths.
     pub fn on_arrival(
         &mut self,
         now: Instant,
         call: CallId,
-        kept: Option<Duration>,
+        served: Option<Served>,
         peers: &mut Peers,
     ) {
-        peers.call_ended(now, call, kept);
+        peers.call_ended(now, call, served);
         self.jobs.entry(call.0).and_modify(|job| job.on_arrival(call));
     }
 

@@ -91,11 +91,6 @@ impl Background {
         self.throttle.lock().is_late(now())
     }
 
-    /// Whether a block is waiting for its paths, at a time when blocks have little slack.
-    pub fn needs_the_link(&self) -> bool {
-        self.blocks.borrow().waiting > 0 && self.throttle.lock().pressure() > Throttle::TARGET
-    }
-
     /// The part of their time for which the threads of a job may be busy.
     pub fn share(&self) -> f64 {
         self.throttle.lock().share(now())
@@ -280,15 +275,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_waiting_block_leaves_the_cores_and_the_link_to_short_work_only_while_it_has_slack() {
+    async fn a_waiting_block_leaves_the_cores_to_short_work_only_while_it_has_slack() {
         for (pressure, has_slack) in [(0.3, true), (0.9, false)] {
             let background = Background::default();
             background.report_wait(pressure);
             let (job, _pause) = (background.job(2), background.pause());
-            assert!(!background.needs_the_link());
             let _waiting = background.wait_for_paths();
             assert_eq!(timeout(MAX_WAIT / 4, job.short_turn()).await.is_ok(), has_slack);
-            assert_eq!(background.needs_the_link(), !has_slack);
             assert!(timeout(MAX_WAIT / 4, job.turn()).await.is_err());
         }
     }

@@ -8,8 +8,9 @@
 //!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
 //!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
-//!   A queue that others keep full still leaves the fill [`LEAST_SHARE`] of what arrives.
-//!   Under pressure, most of the window is left unused while a block waits for its paths.
+//!   The paths that have been asked for blocks take up the same window, and never wait for it. So the fill
+//!   makes room as they set out, and not once they have met its queue.
+//!   Whatever others take, the fill keeps [`LEAST_SHARE`] of what arrives.
 //! - **A peer's link.** A queue there shows in no median of probes, and moves to this node's link once others serve
 //!   too. So a chunk takes the window to no new height if it waited longer than usual, and its peer's probe did too.
 //!   Lost packets delay only the chunk.
@@ -23,9 +24,9 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 use crate::params::congestion::{
-    BACKLOG_A_THREAD, BESIDE_A_BLOCK, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, FULL, LATELY,
-    LEAST_RATE, LEAST_SHARE, LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW,
-    MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START, TARGET_QUEUE, USUAL_WAIT_GROWS,
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, FULL, LATELY, LEAST_RATE, LEAST_SHARE,
+    LONGEST_LATENCY, MAX_IN_FLIGHT, MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES,
+    SLACK, SLOW_START, TARGET_QUEUE, USUAL_WAIT_GROWS,
 };
 
 /// The chunks that have been asked for and are not yet stored.
@@ -91,14 +92,15 @@ impl Congestion {
     }
 
     pub fn window(&self) -> f64 {
-        self.part_of_window(1.0)
+        self.window_beside(0.0)
     }
 
-    fn part_of_window(&self, part: f64) -> f64 {
+    /// What so many bytes of `paths` leave of the window.
+    fn window_beside(&self, paths: f64) -> f64 {
         let rate = LEAST_RATE.clamp(LEAST_SHARE.0 * self.link_rate, LEAST_SHARE.1 * self.link_rate);
         // With no limit on the latency, a window that lengthens it would grow for that reason.
         let share = rate * self.latency.min(LONGEST_LATENCY).as_secs_f64();
-        (part * self.window).max(share.min(MAX_WINDOW))
+        (self.window - paths).max(share.clamp(MIN_WINDOW, MAX_WINDOW))
     }
 
     /// How many bytes were asked for lately, and so are likely to be soon.
@@ -117,8 +119,9 @@ impl Congestion {
         Duration::from_millis(1200) + self.patience()
     }
 
-    /// Whether there is room for another chunk. That may overrun the window, by at most a half.
-    pub fn may_send(&mut self, now: Instant, flights: InFlight) -> bool {
+    /// Whether there is room for another chunk, while so many bytes of `paths` are on their way. That may
+    /// overrun the window, by at most a half.
+    pub fn may_send(&mut self, now: Instant, flights: InFlight, paths: f64) -> bool {
         // A small share takes longer over the same backlog, and the oldest chunks would grow stale.
         let room = (BACKLOG_A_THREAD * self.job.threads()) as f64 * self.job.background().share();
         if flights.backlog as f64 >= room || flights.chunks >= MAX_IN_FLIGHT {
@@ -127,8 +130,7 @@ impl Congestion {
         if flights.on_network >= FULL * self.window {
             self.last_full = Some((now, flights.on_network));
         }
-        let part = if self.job.background().needs_the_link() { BESIDE_A_BLOCK } else { 1.0 };
-        flights.bytes < self.part_of_window(part) && self.paced_until(now).is_none()
+        flights.bytes < self.window_beside(paths) && self.paced_until(now).is_none()
     }
 
     /// By how many levels to split a chunk of so many bytes, if it is too large for the link. A peer

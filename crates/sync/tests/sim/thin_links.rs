@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use kestrel_sync::{Downlink, Priority};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -134,4 +135,35 @@ fn the_fill_keeps_a_share_of_a_link_whose_queue_other_traffic_keeps_full() {
     let [share, by_the_queue_alone] = [false, true].map(share_of_a_full_link);
     println!("the fill had {share:.3} of the link, against {by_the_queue_alone:.3}");
     assert!((0.2..0.45).contains(&share) && share > 2.0 * by_the_queue_alone);
+}
+
+/// Ten slices, whose paths take four fifths of the link while they come.
+#[test]
+fn the_fill_makes_room_for_paths_that_are_read_ahead_and_then_takes_it_back() {
+    simulate(async {
+        let world = World::new(1, Chain::new(1, 2_000_000, 8, 0.0));
+        (0..3).for_each(|_| _ = world.honest(millis(100)));
+        let joiner = join(&world, 80, true).await;
+        // Whole replies queue in their order, as on a link with no fair queueing.
+        world.net.host(joiner.host, |host| host.packet = usize::MAX);
+        joiner.syncer.release_fill();
+        sleep(3 * SECOND).await;
+        let fill_in_a_second = async || {
+            let before = joiner.syncer.stats().fill.received;
+            sleep(SECOND).await;
+            joiner.syncer.stats().fill.received - before
+        };
+        let before = fill_in_a_second().await;
+        let (head, keys) = (joiner.store.head().unwrap(), world.chain.grow(20_000).keys());
+        let slices = keys.chunks(2000).enumerate().map(async |(index, slice)| {
+            sleep(millis(50) * index as u32).await;
+            let began = Instant::now();
+            joiner.syncer.read_ahead(&head, slice.to_vec(), began + 5 * SECOND).await;
+            began.elapsed()
+        });
+        let slowest = join_all(slices).await.into_iter().max().unwrap();
+        let after = fill_in_a_second().await;
+        println!("the slowest slice took {slowest:?}, and the fill had {before} and then {after}");
+        assert!(before > 9_000_000 && slowest < millis(200) && after > 7_000_000);
+    });
 }
