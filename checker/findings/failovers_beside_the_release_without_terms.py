@@ -21,6 +21,8 @@ def test() -> str | None:
     net = Net(earlier, 4, 1, accounts=2000, senders=100, rate=4, names=True)
     peers, primary, standby = net.nodes[:3], net.nodes[3], net.nodes[4]
     twin(standby, primary)
+    config = standby.home / "config.toml"
+    config.write_text(config.read_text().replace("[index]\n", ""))  # The earlier build refuses it.
     [it.start() for it in net.nodes[:4]], standby.start("--standby")
     need(lambda: all(height(it) > 3 and it.status()["complete"] for it in net.nodes), 90, "blocks")
     for upgraded in [standby, peers[0], peers[1], primary, peers[2]]:

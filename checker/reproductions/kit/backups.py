@@ -52,7 +52,7 @@ def main(run):
             ],
         )
     try:
-        sh("mount -t tmpfs tmpfs /run && mkdir /run/bk && ip link set lo up")
+        sh("mount -t tmpfs tmpfs /run && mkdir /run/bk /run/kestrel && ip link set lo up")
         os.chdir(WORK)
         complaint = run(sys.argv[1], bool({"control", "--control"} & set(sys.argv[2:])))
     except BaseException as error:

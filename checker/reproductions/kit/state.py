@@ -14,7 +14,7 @@ import subprocess
 import sys
 import traceback
 
-from kit.rig import WORK, Net, enter, sh, wait
+from kit.rig import NOTE, WORK, Net, enter, sh, wait
 
 
 def main(test):
@@ -117,6 +117,9 @@ class Ledger(Net):
             count = (len(block) - 304) // 144
             for at in range(len(block) - 144 * count, len(block), 144):
                 sender, to, amount, nonce = struct.unpack(">32s32sQQ", block[at : at + 80])
+                if sender == NOTE:
+                    count -= 1
+                    continue
                 if (
                     self.unpaid.pop(block[at : at + 80], None) is None
                     or nonce != self.history[sender][-1][2]
