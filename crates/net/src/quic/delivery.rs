@@ -41,6 +41,12 @@ impl Delivery {
         let (began, mut before, mut doubt) = (Instant::now(), connection.stats(), 0_u32);
         while doubt < 3 * BAD && timeout(SAMPLE, &mut ended).await.is_err() {
             let now = connection.stats();
+            let (window, lost) = (now.path.cwnd, now.path.lost_packets - before.path.lost_packets);
+            if lost > 0 || window != before.path.cwnd {
+                let (to, sent) =
+                    (connection.remote_address(), now.path.sent_packets - before.path.sent_packets);
+                tracing::debug!(%to, window, sent, lost, round_trip = ?now.path.rtt, "a path has changed");
+            }
             match has_delivered(&std::mem::replace(&mut before, now), &now) {
                 Some(true) => doubt = doubt.saturating_sub(1),
                 Some(false) => doubt += BAD,
