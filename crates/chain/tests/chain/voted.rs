@@ -145,3 +145,24 @@ async fn a_block_that_consensus_has_is_fetched_only_if_that_does_not_bring_it() 
     eventually(async || received()).await;
     assert!(began.elapsed() > Duration::from_secs(1), "it was fetched at once");
 }
+
+/// Consensus begins with the tip that peers have brought, and hands that back. It may never hear of the next block.
+#[tokio::test]
+async fn peers_are_asked_for_the_next_block_until_consensus_has_had_one_of_its_own() {
+    let mut world = World::new();
+    world.grow(3);
+    let full = [world.start_full(0).await, world.start_full(1).await, world.start_full(2).await];
+    let joiner = world.start(3, Options::default());
+    joiner.reaches(3).await;
+    // These three keep each other current, so that the joiner has no other reason to ask.
+    let (behind, next) = ([&full[1], &full[2], &joiner], world.grow(1).to_vec());
+    eventually(async || behind.iter().all(|node| node.chain.is_current())).await;
+    let is_fetched = async || {
+        for node in behind {
+            node.add(&world.tips[2..3]).await;
+        }
+        full[0].add(&next).await;
+        joiner.height() == 4
+    };
+    eventually(is_fetched).await;
+}
