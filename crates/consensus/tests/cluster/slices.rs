@@ -1,6 +1,7 @@
 //! Slices, from a leader to the applications of the other validators.
 
 use std::{
+    cell::Cell,
     collections::HashSet,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
@@ -253,4 +254,30 @@ async fn a_draft_whose_parent_lost_goes_on_with_the_transfers_that_it_has_sent()
     network
         .until("such a block", |log| (1..4).any(|node| has_final(log, node, is_second_draft)))
         .await;
+}
+
+/// A known issue: see `journal/bugs/joining/bug-thin-link-beside-faulty-leaders.md`. A joiner then has only
+/// the vote's second for that block's pieces and paths.
+#[tokio::test]
+#[should_panic(expected = "nothing was sent ahead")]
+async fn the_block_after_a_failed_turn_is_sent_ahead() {
+    let mut network = Network::new(4, 0, 1000);
+    (1..4).for_each(|node| network.behaviour(node).transfers.store(1, SeqCst));
+    network.behaviour(0).stalls.store(true, SeqCst);
+    network.start(0..4);
+    network.all_vote(0..4).await;
+    let (set, now) = (network.genesis().validators(), network.tip().certificate.view());
+    let leader = |view| Some(set.leaders(0).of(view));
+    let failed = (now + 3..).find(|it| leader(*it) == set.index_of(&node_key(0).mesh_key()));
+    let failed = failed.expect("it has a turn");
+    let is_read = |log: &Log| log.read.values().flatten().any(|it| it.nonce == failed + 1);
+    let has_timed_out =
+        |log: &Log| (1..4).any(|it| log.votes.contains_key(&(it, 0, failed, false)));
+    let was_ahead = Cell::new(false);
+    let is_decided = |log: &Log| {
+        was_ahead.set(is_read(log) && !has_timed_out(log));
+        was_ahead.get() || has_timed_out(log)
+    };
+    network.until("the failed turn's end, or the next one's transfer", is_decided).await;
+    assert!(was_ahead.get(), "nothing was sent ahead");
 }
