@@ -137,6 +137,8 @@ struct Figures {
     p50_ms: u64,
     p99_ms: u64,
     worst_ms: u64,
+    /// The most that a transfer waited beyond the median of those that were sent in the same second.
+    overtaken_ms: u64,
     /// The median wait of the busiest sender, who sends a tenth of all.
     busiest_p50_ms: u64,
     copies: f64,
@@ -183,6 +185,7 @@ fn run(case: Case) -> Figures {
     let mut clients: [Client; CLIENTS] = Default::default();
     let mut parent = Vec::new();
     let mut offered = HashMap::<Round, usize>::new();
+    let mut waits_by_second = HashMap::<u64, Vec<u64>>::new();
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
     let (mut payers, mut blocks, mut final_state) = (Payers::default(), vec![], accounts.clone());
@@ -259,6 +262,7 @@ fn run(case: Case) -> Figures {
                     for (id, transfer) in &transfers {
                         let wait = ms - sent.remove(id).unwrap_or(ms);
                         waits.push(wait);
+                        waits_by_second.entry((ms - wait) / 1000).or_default().push(wait);
                         busiest_waits.extend((transfer.from == busiest).then_some(wait));
                     }
                     for node in &mut nodes {
@@ -371,10 +375,15 @@ fn run(case: Case) -> Figures {
     offered.sort_unstable();
     waits.sort_unstable();
     busiest_waits.sort_unstable();
+    let overtaken = |mut waits: Vec<u64>| {
+        waits.sort_unstable();
+        waits[waits.len() - 1] - waits[waits.len() / 2]
+    };
     let figures = Figures {
         p50_ms: waits[waits.len() / 2],
         p99_ms: waits[waits.len() * 99 / 100],
         worst_ms: waits[waits.len() - 1],
+        overtaken_ms: waits_by_second.into_values().map(overtaken).max().unwrap_or(0),
         busiest_p50_ms: busiest_waits[busiest_waits.len() / 2],
         worst_fill,
         copies: (100 * copies / waits.len()) as f64 / 100.0,
@@ -443,6 +452,16 @@ fn behind_a_backlog_no_transfer_loses_its_place_for_a_nonce_that_waits_at_anothe
     let case = Case { block_limit: 1500, halt: 25, ..plain(50, 1000, 60) };
     // The first transfer of all waits for 26.5 s.
     assert!(run(case).worst_ms < 30_000);
+}
+
+/// A known issue: see "Fairness" in `journal/consensus/feeding-the-next-leader.md`.
+#[test]
+#[should_panic(expected = "a payment is overtaken")]
+fn behind_a_backlog_no_payment_waits_6_s_longer_than_those_sent_with_it() {
+    let case =
+        Case { block_limit: 600, is_uneven: true, halt: 40, resends: true, ..plain(7, 300, 70) };
+    let figures = run(Case { cold: 0.3, senders: 20_000, ..case });
+    assert!(figures.overtaken_ms <= 6000, "a payment is overtaken: {figures:?}");
 }
 
 fn worst_ms_beside(liars: u8) -> u64 {
