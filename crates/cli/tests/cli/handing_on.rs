@@ -55,9 +55,9 @@ fn a_start_soon_after_a_clean_stop_takes_up_a_backlog_and_a_gap_and_a_late_one_d
         let batch = Vec::from_iter(nonces.map(pay));
         assert_eq!(runtime.block_on(client.submit(&batch)).unwrap().accepted, batch.len());
     };
-    let await_nonce = |fleet: &Fleet, sender, nonce: u64| {
+    let await_nonce = |fleet: &Fleet, sender, nonce: &str| {
         let path = format!("/v1/accounts/{}", people.address(sender));
-        eventually(|| fleet.shell.get(0, &path).1["nonce"] == nonce.to_string());
+        eventually(|| fleet.shell.get(0, &path).1["nonce"] == nonce);
     };
     fleet.start(0..5);
     fleet.await_ready(4);
@@ -70,7 +70,7 @@ fn a_start_soon_after_a_clean_stop_takes_up_a_backlog_and_a_gap_and_a_late_one_d
     // A leader keeps what it was sent for eight blocks.
     eventually(|| fleet.height(0) > stopped_at + 9);
     submit(2, 0..1);
-    await_nonce(&fleet, 2, 6000);
+    await_nonce(&fleet, 2, "6000");
 
     submit(3, 1..9);
     fleet.stop(4);
