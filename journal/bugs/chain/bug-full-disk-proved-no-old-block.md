@@ -14,6 +14,16 @@ If the disk lacked the headers of its own last blocks, the whole file's walk fai
 | Keep a file of spare room, and delete it then | New blocks take it first, as they took the tester's 5 MB |
 | **Keep such headers in memory, ahead of the file** | Built. Only a full disk or quota does that, and each later walk tries to write them. They count as no copy meanwhile |
 
+**On real processes,** a follower with 1,300 small blocks on a disk in memory was filled until it ended, and then given two working archives. Each case ran once.
+
+| Meanwhile | The build before | Now |
+|---|---|---|
+| The limit on blocks was changed, which makes a new set | Deleted nothing | Deleted the oldest file |
+| Nothing, and no header was lacking | Deleted the oldest file | Not run |
+
+So we did not meet the tester's own failure, whose run has no change of the set on record. The lack of the last headers is our guess at it, and only the test shows that.
+The file had 2 MB, and a node ends below 4 MB, so each of these starts still ended. With 4 MB more the node stayed up, and was ready.
+
 **What stays.** It keeps 100,000 headers, so a node that has been down for over a day and has missed a change of the set needs room from its operator. And a file of blocks still goes only once its own headers are on the disk.
 
 **Tests.** `a_disk_that_filled_while_the_archives_were_away_gets_room_at_the_next_start` and `so_does_one_whose_set_has_changed_since`, on a disk in memory. Both fail without the change.

@@ -32,7 +32,18 @@ If the node has jumped meanwhile, only those of its paths are taken that the hea
 `728ee5cb` cannot read the log. A clean stop now folds it on all cores for up to 8 s, and says so if some is left. `kestrel db fold` does the rest. A stop of a filling node therefore takes longer, which we did not time at the real size.
 **A rollback straight after a crash still hides those paths.** Only to store every path in cells at once would prevent that, and that [kept joiners off duty](../../joining/log-of-paths.md).
 
+We ran that once on real processes: a joiner with the fill off, beside three validators of `728ee5cb`, was killed after a block of 4,000 new payees. That release then started alone on its data, and was asked for 20 of them.
+
+| Before the rollback | Answered |
+|---|--:|
+| Nothing | 0 |
+| `kestrel db fold` | 20 |
+| Nothing, but `db fold` after that release had run for 3 s | 20 |
+
+The old release could be kept from data with a log, as it is from protocol 3. That would make an operator fold first, but turns a cost of time into a rollback that fails, so it was not built.
+
 ## Tests
 
 `logged_paths_that_no_skipped_block_has_changed_are_not_fetched_again`, `a_file_that_cannot_be_opened_is_kept_and_read_once_it_can_be`, `a_check_finds_a_damaged_head_of_a_block_or_a_query` and `a_rollback_finds_all_that_was_folded_for_it`.
 `scenarios/faults/joiner-logs-paths.toml` kills and pauses such a joiner. `a_rollback_straight_after_a_crash_finds_the_logged_paths` is expected to fail.
+`db_fold_stores_the_paths_that_a_killed_joiner_had_only_logged` runs the command.
