@@ -2,7 +2,7 @@
 
 - **Decision.** Votes that only wait for paths leave the fill a third of the idle time, and take the link from it while they wait. A node whose own vote was late serves no fill and puts off merging.
 - **Main figure.** With votes that waited 0.6 s for paths on idle cores, the fill's share of the cores rose from 0.06 to 0.32. Its rate behind a real backlog has not been compared.
-- **Status.** Current. It changes [the one way to give way](background-work.md). No starved machine has run it.
+- **Status.** Current, but [one window for paths and chunks](one-window.md) has replaced its rule for the link. It changes [the one way to give way](background-work.md). No starved machine has run it.
 
 Code: `crates/work/src/{throttle,background}.rs`, `crates/node/src/duty.rs` and `crates/sync/src/serve/budget.rs`.
 

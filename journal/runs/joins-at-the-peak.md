@@ -79,6 +79,17 @@ Every node was built with the filler. The lab's clients now ask before they send
 That drain is far below the 52,400 of a run with 187 million accounts. The joiner's first twelve large blocks held 14,000 to 42,000. We did not trace the difference.
 Not run: `real`, `slow-joiner`, `peak-on-four-cores`, `lossy`, and `surge` since full blocks come early again.
 
+## With the fill off
+
+At `fae65c84`, without AVX-512, the shortened `peak.toml` ran with the joiner's fill off and on in turn, with one seed.
+
+| The fill | Runs | The joiner's late votes | Duty, s |
+|---|--:|--:|--:|
+| Off | 3 | 0 of 157 | **4.87,** 2.47, 2.22 |
+| On, at 42 to 46 MB a second | 2 | **4 of 104,** whose paths took 600 to 800 ms | **none, none** |
+
+With the fill on, the chain carried 48,900 to 50,700 a second, and payments took 2.1 to 2.8 s at p99. So the fill made those votes late. [It now leaves the link to the paths](../joining/one-window.md).
+
 ## What stood in the way at `bdf3111e`
 
 - **Every late vote of the new joiner spent longest waiting for paths:** 500 to 710 ms of 1,015 to 1,190. Its usual vote at the peak takes 300 to 660 ms, so it has little slack.
