@@ -238,6 +238,14 @@ impl<K: Ord + Clone> Fence<K> {
         }
     }
 
+    /// Whether most answers so far will bar a `notarize` in `round`. It is a guess that saves work, and decides no vote.
+    pub fn expects_to_bar(&self, round: Round) -> bool {
+        let others =
+            self.claims.iter().filter(|(key, it)| **key != self.me && it.ever_signed.is_some());
+        let middle = nth_lowest(others.clone().count() / 2 + 1, others.map(|(_, it)| it.signed));
+        middle.is_some_and(|it| round <= Round::new(it.epoch(), it.view().next()))
+    }
+
     /// Whether no earlier process can have signed a `finalize` after `tip`. That is the round which
     /// proposed a final block, or view 0 of the epoch that follows it. `voters` are those of its epoch.
     pub fn is_past_earlier_votes(&self, tip: Round, voters: &[K]) -> bool {

@@ -146,9 +146,18 @@ async fn a_node_that_cannot_execute_in_time_still_reads_an_honest_leader_ahead()
     network.until("three blocks in a row that it has read", has_read_three_in_a_row).await;
 }
 
-/// A start may also miss that block altogether, so there are several.
 #[tokio::test]
 async fn a_filling_node_does_not_execute_the_block_that_it_may_not_vote_on() {
+    spares_a_block(true).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_before_it_has_caught_up() {
+    spares_a_block(false).await;
+}
+
+/// A start may also miss that block altogether, so there are several.
+async fn spares_a_block(catches_up: bool) {
     let mut network = Network::new(4, 0, 1000);
     network.block_time = UNHURRIED;
     network.start(0..4);
@@ -157,15 +166,31 @@ async fn a_filling_node_does_not_execute_the_block_that_it_may_not_vote_on() {
         network.kill([3]).await;
         network.blocks(1).await;
         let from = network.height();
+        network.behaviour(3).is_out_of_touch.store(!catches_up, SeqCst);
         network.start([3]);
         network.handle(3).set_filling(true);
+        if !catches_up {
+            let is_at_work = |log: &Log| {
+                log.finals
+                    .range(from + 1..)
+                    .any(|(_, it)| log.executed.contains(&(3, it.0.digest())))
+            };
+            network.until("a block that it has executed", is_at_work).await;
+            network.behaviour(3).is_out_of_touch.store(false, SeqCst);
+        }
         network.all_vote([3]).await;
         let log = network.record.lock();
         let is_spared = |(block, _): &(Arc<Block>, _)| {
             let (own, header) = ((3, block.digest()), block.header());
             let is_executed = log.executed.contains(&own)
                 || log.executed_ahead.contains(&(3, header.parent, header.body));
-            let is_past = log.voted_at(3, block.height() + 1);
+            let is_past = match catches_up {
+                true => log.voted_at(3, block.height() + 1),
+                false => log
+                    .finals
+                    .get(&(block.height() + 1))
+                    .is_some_and(|it| log.executed.contains(&(3, it.0.digest()))),
+            };
             block.height() > from && log.kept.contains(&own) && is_past && !is_executed
         };
         if log.finals.values().any(is_spared) {
