@@ -6,7 +6,6 @@
 //! slices taken. A few messages for later ones wait, since this node may be the one that is behind.
 //! The pieces of a leader [in debt](super::unproven) wait for its proposal.
 //!
-//! A validator that connects is handed what it would have been sent of the blocks that are not yet final, and no more.
 //! A validator that is still short after a while asks the other relays, and in the end
 //! everyone. So dead or lying relays cost time, as long as a third of them are sound.
 
@@ -21,7 +20,7 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{Block, Genesis, NodeKey, ROUND_TRIP, Transfer};
+use kestrel_ledger::{Block, Genesis, NodeKey, Transfer};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::{
@@ -46,11 +45,6 @@ use crate::{
         routes::{Job, Routes},
     },
 };
-
-/// A new connection moves to QUIC after a round trip. Before that, pieces would hold up its first answers for TCP's slow start.
-const SETTLING_TICKS: usize = (ROUND_TRIP.as_millis() / TICK.as_millis()) as usize;
-/// Of one peer: its pieces of the two turns that it hands over.
-const EARLY_MESSAGES: usize = 2 * MAX_SLICES as usize;
 
 pub(crate) struct Relay<S = Outlet> {
     outlet: S,
@@ -122,12 +116,9 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             }
         };
         let look_after = async {
-            let mut connected = VecDeque::from(vec![Arc::default(); SETTLING_TICKS]);
             loop {
                 sleep(TICK.min(self.timing.pieces() / 2)).await;
                 self.tick();
-                connected.push_back(self.routes.connected.borrow().clone());
-                self.hand_over(&connected.pop_front().unwrap_or_default());
             }
         };
         tokio::select! {
@@ -180,11 +171,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         };
         let mut to = self.relays(stream, number);
         if let [whole @ Load::Whole(_)] = &each[..] {
-            let mut arrivals = stream.arrivals.lock();
-            let arrival = &mut arrivals.each[usize::from(number)];
-            arrival.passed = Some((message(whole.clone(), None), HashSet::new()));
-            arrival.audience = others(stream, |_| true);
-            self.pass_on(&mut arrivals);
+            self.send(Recipients::Some(to.clone()), message(whole.clone(), None));
         } else {
             to.truncate(each.len());
             let (relays, is_direct) = (to.len() as u16, self.routes.is_direct(&stream.roster));
@@ -230,7 +217,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             if self.progress.current().is_none_or(|(_, now)| round > now) {
                 let mut early = self.early.lock();
                 let kept = early.entry(peer.clone()).or_default();
-                kept.truncate(EARLY_MESSAGES - 1);
+                kept.truncate(usize::from(MAX_SLICES) - 1);
                 kept.push_front(bytes);
             }
             return Ok(());
@@ -316,7 +303,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             if let Some(audience) = audience.and_then(|it| self.agreed(stream, label.number, it))
                 && matches!(piece.load, Load::Shards(..))
             {
-                arrival.audience = others(stream, |index| audience.includes(index));
+                let is_in =
+                    |index: &usize| audience.includes(*index) && !is_left_out(stream, *index);
+                let to = (0..stream.roster.set.len()).filter(is_in);
+                arrival.audience = to.map(|index| stream.roster.voters()[index].clone()).collect();
                 arrival.passed = Some((to_pass_on(), HashSet::new()));
                 self.pass_on(&mut arrivals);
             }
@@ -338,31 +328,13 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         if arrivals.are_held() {
             return;
         }
-        for arrival in &mut arrivals.each {
-            let to = Vec::from_iter(arrival.audience.drain());
-            self.give(arrival, to);
-        }
-    }
-
-    /// Sends `peers`, which are in order, the pieces that they have missed.
-    fn hand_over(&self, peers: &[PublicKey]) {
-        let finalized = self.progress.finalized();
-        let streams = Vec::from_iter(self.streams.lock().values().cloned());
-        for stream in streams.iter().filter(|it| it.round > finalized) {
-            for arrival in &mut stream.arrivals.lock().each {
-                let to = arrival.missed.extract_if(|it| peers.binary_search(it).is_ok()).collect();
-                self.give(arrival, to);
+        for Arrival { passed, audience, .. } in &mut arrivals.each {
+            if let Some((message, have_it)) = passed
+                && let to = Vec::from_iter(audience.drain().filter(|it| !have_it.contains(it)))
+                && !to.is_empty()
+            {
+                have_it.extend(self.send(Recipients::Some(to), message.clone()));
             }
-        }
-    }
-
-    /// Each peer gets a piece once at most, however often it connects.
-    fn give(&self, Arrival { passed, missed, .. }: &mut Arrival, mut to: Vec<PublicKey>) {
-        let Some((message, have_it)) = passed else { return };
-        to.retain(|it| !have_it.contains(it));
-        if !to.is_empty() {
-            have_it.extend(self.send(Recipients::Some(to.clone()), message.clone()));
-            missed.extend(to.into_iter().filter(|it| !have_it.contains(it)));
         }
     }
 
@@ -422,12 +394,6 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     fn send(&self, to: Recipients<PublicKey>, message: IoBuf) -> Vec<PublicKey> {
         self.outlet.clone().send(to, message, true)
     }
-}
-
-/// The validators with an index that `is_in`, unless they are left out.
-fn others(stream: &Stream, is_in: impl Fn(usize) -> bool) -> HashSet<PublicKey> {
-    let indices = (0..stream.roster.set.len()).filter(|&it| is_in(it) && !is_left_out(stream, it));
-    indices.map(|index| stream.roster.voters()[index].clone()).collect()
 }
 
 /// Neither this node nor the leader is to be sent a piece, or asked for one.

@@ -67,8 +67,6 @@ pub(super) struct Arrival {
     pub passed: Option<(IoBuf, HashSet<PublicKey>)>,
     /// Who is to get that piece, and has not yet.
     pub audience: HashSet<PublicKey>,
-    /// Those of them that could not be reached.
-    pub missed: HashSet<PublicKey>,
 }
 
 /// All that it takes to rebuild a slice.
