@@ -66,7 +66,7 @@ impl Reviews {
                 }
                 // A little of it widens the connections' windows for the next block.
                 count += batch.len();
-                if count > WARM_UP && self.is_left_to_its_review(stream) {
+                if count > WARM_UP && self.is_spared(&stream.roster, round) {
                     break;
                 }
                 let (reviews, batch) = (self.clone(), batch.to_vec());
@@ -84,11 +84,6 @@ impl Reviews {
             number += 1;
         }
         std::future::pending().await
-    }
-
-    /// Whether the review may well spare this node the block.
-    fn is_left_to_its_review(&self, Stream { roster, round, .. }: &Stream) -> bool {
-        self.is_spared(roster, *round) || self.is_outrun(roster, *round)
     }
 
     /// Returns if this node leaves `round` with no block notarized in it.
@@ -120,7 +115,7 @@ impl Reviews {
     async fn execute_ahead(&self, stream: &Stream, draft: Block, parent: Arc<Block>) {
         let (began, ancestors) = (Instant::now(), self.blocks.starting_with(parent));
         let rules = stream.roster.rules(&self.genesis, draft.height());
-        if !self.is_left_to_its_review(stream)
+        if !self.is_spared(&stream.roster, stream.round)
             && rules.check(&draft).is_ok()
             && self.host.execute_ahead(draft.into(), rules, ancestors).await
         {
