@@ -221,6 +221,20 @@ mod tests {
         assert!(turns_with_reading(3, 500)[18].0 > 15_000, "blocks stay small");
     }
 
+    /// A known issue. A relay that has stalled cannot be told from a thin link.
+    #[test]
+    #[should_panic(expected = "the link counts as thin")]
+    fn a_halt_in_a_leaders_turn_does_not_shrink_its_next_block() {
+        let (start, mut link, relays) = (Instant::now(), Uplink::new(TIMING), relays());
+        let (halted, at) = (round(0, 1), |ms| start + Duration::from_millis(ms));
+        link.allows(halted, at(0));
+        link.sent((halted, 0), FIRST_WINDOW, relays.clone(), at(0));
+        link.confirm((halted, 0), &relays[0], at(100));
+        link.confirm((halted, 0), &relays[1], at(20_000));
+        link.saw(30_000);
+        assert!(link.allows(round(0, 5), at(22_000)) >= 30_000, "the link counts as thin");
+    }
+
     /// [`turns`] for a leader that goes by its window alone. It reads 64 transfers a millisecond, and has each
     /// 150 ms after taking it.
     fn turns_with_reading(cost: usize, round_trip: usize) -> Vec<(usize, usize)> {
