@@ -3,7 +3,7 @@
 - **Decision.** Behind a backlog a leader is sent one half of the senders a view before its turn, and the leader before it takes that half last. It still begins only when its parent is proposed.
 - **Main figure.** Behind a halt, four cores drained 52,400 transfers a second with the feeding, 49,100 without, and 43,300 when leaders also began on their parent's slices. Each is one run, with 187 million accounts.
   [At the real size](../runs/joins-at-the-peak.md#with-shared-reads-and-protocol-3) they drained only 36,900.
-- **Status.** Current. The cores are still a quarter to a third idle. The earlier beginning was built, measured and removed: it is in `d9858f5d`, and `e1fc7dee` takes it out.
+- **Status.** Current. The cores are still a quarter to a third idle, which [a later entry](reading-before-the-turn.md) traces. The earlier beginning was built, measured and removed: it is in `d9858f5d`, and `e1fc7dee` takes it out.
 
 Code: `Cursor` in `crates/mempool/src/pool/outbox/order.rs`, `route.rs`, and `crates/node/src/choosing.rs`. No message changed.
 
