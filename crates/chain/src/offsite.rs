@@ -161,3 +161,15 @@ impl Offsite {
         read.map(|it| &it.1 & &self.listed_twice()).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keepers_count_by_their_keys() {
+        let keeper = |key, heights| (MeshKey([key; 32]), set_of(heights));
+        assert!(twice(&[], &[keeper(1, 1..=9), keeper(1, 1..=9)]).is_empty());
+        assert_eq!(twice(&[], &[keeper(1, 1..=9), keeper(2, 5..=20)]), set_of(5..=9));
+    }
+}

@@ -45,13 +45,13 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub(crate) fn new(own: &PrivateKey) -> Result<Self, Error> {
+        Self::showing(raw_key(own)?.into())
+    }
+
+    fn showing(key: Arc<CertifiedKey>) -> Result<Self, Error> {
         // With this exchange alone, each side's part of the handshake fits one packet.
         let kx_groups = vec![aws_lc_rs::kx_group::X25519];
         let provider = Arc::new(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() });
-        let private = PrivatePkcs8KeyDer::from([PRIVATE, &own.encode()].concat());
-        let signer = aws_lc_rs::sign::any_eddsa_type(&private)?;
-        let public = Vec::from_iter(signer.public_key().map(|it| it.to_vec().into()));
-        let key = Arc::new(CertifiedKey::new(public, signer));
         let verifier = Arc::new(AnyKey(provider.signature_verification_algorithms));
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -82,6 +82,13 @@ impl Tls {
         let name = ServerName::try_from("kestrel").expect("it is a valid name");
         with_key(self.connector.connect(name, stream).await?.into())
     }
+}
+
+fn raw_key(own: &PrivateKey) -> Result<CertifiedKey, Error> {
+    let private = PrivatePkcs8KeyDer::from([PRIVATE, &own.encode()].concat());
+    let signer = aws_lc_rs::sign::any_eddsa_type(&private)?;
+    let public = Vec::from_iter(signer.public_key().map(|it| it.to_vec().into()));
+    Ok(CertifiedKey::new(public, signer))
 }
 
 fn with_key<S>(stream: TlsStream<S>) -> io::Result<(TlsStream<S>, Key)> {
@@ -154,5 +161,25 @@ impl ClientCertVerifier for AnyKey {
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         Ok(ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_end_can_show_a_key_that_it_does_not_hold() {
+        let [own, other] = [0, 1].map(|it| raw_key(&PrivateKey::from_seed(it)).unwrap());
+        let forged = CertifiedKey::new(other.cert, own.key.clone());
+        let [honest, forger] = [own, forged].map(|it| Tls::showing(it.into()).unwrap());
+        let passes = async |server: &Tls, client: &Tls| {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            tokio::try_join!(server.accept(near), client.connect(far)).is_ok()
+        };
+        assert!(passes(&honest, &honest).await);
+        assert!(!passes(&honest, &forger).await && !passes(&forger, &honest).await);
     }
 }

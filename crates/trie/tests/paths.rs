@@ -5,8 +5,8 @@ mod reference;
 mod strategies;
 
 use kestrel_trie::{
-    Fragment, Hash, Hole, Key, Leaf, Lookup, LoosePaths, MAX_NODES, NodeId, Paths, PathsBuilder,
-    PathsVerifier, Position, Side, Value,
+    Fragment, Hash, Hole, Key, Leaf, Lookup, LoosePaths, MAX_NODES, Malformed, NodeId, Paths,
+    PathsBuilder, PathsVerifier, Position, Side, Value, VerifyError,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -96,6 +96,23 @@ fn a_builder_takes_no_leaf_at_another_position() {
     let mut builder = PathsBuilder::default();
     builder.push_turn(Side::Right, &Hash([1; 32]));
     builder.push_leaf(&Leaf { key: Key([0; 32]), value: Value::new(&[]).unwrap() });
+}
+
+#[test]
+fn a_reply_with_a_wrong_hash_a_stray_leaf_or_too_many_levels_is_refused() {
+    let fault = |mut bytes: &[u8], trusted| {
+        let mut verifier = PathsVerifier::default();
+        verifier.read(&mut bytes, trusted, MAX_NODES).and_then(|()| verifier.finish()).err()
+    };
+    let leaf = Leaf { key: Key([0; 32]), value: Value::new(&[]).unwrap() };
+    let left = Fragment::from_leaves(Position::of(&leaf.key, 1), &[leaf]).unwrap();
+    let (bytes, id) = (left.encode(), left.id());
+    assert_eq!(fault(&bytes, id), None);
+    assert_eq!(fault(&bytes, NodeId { hash: Hash([1; 32]), ..id }), Some(VerifyError::WrongHash));
+    let right = NodeId { position: Position::of(&Key([0x80; 32]), 1), ..id };
+    assert_eq!(fault(&bytes, right), Some(VerifyError::Malformed(Malformed::MisplacedLeaf)));
+    let deep = [vec![0xff; 100], vec![0; 101]].concat();
+    assert_eq!(fault(&deep, id), Some(VerifyError::Malformed(Malformed::DeepBranch)));
 }
 
 proptest! {

@@ -24,4 +24,4 @@ We simulated twelve witnesses of 30,000 keys among 500,000 leaves, with 15 hones
 **What remains.** A liar looks honest until it is first late, and a draw may meet another. Racing all stripes at once would find an honest peer sooner, but would double the load of servers that are only busy, so we did not build it.
 At 100 Mbit/s a witness takes 560 ms with no liar, so the 250 ms until a race are already too many. Strikes fade, so a liar that serves well for a while gets another chance.
 
-**Tests.** `twenty_lying_peers_that_are_by_far_the_nearest_are_found_out`, with a planted bug. `forty_five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late` is expected to fail.
+**Tests.** `twenty_lying_peers_that_are_by_far_the_nearest_are_found_out`, and `forty_five_such_peers_are_found_out_too` with a planted bug. `forty_five_lying_peers_that_are_by_far_the_nearest_make_no_witness_late` is expected to fail.

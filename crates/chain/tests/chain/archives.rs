@@ -480,6 +480,11 @@ async fn a_last_copy_that_reads_wrong_for_a_while_is_left_alone_and_served_again
     drop(keeper);
     let path = dir.path().join(long.object(160));
     let sound = fs::read(&path).unwrap();
+    // Its last block, which has no certificate of its own, is well formed but names another root.
+    let mut forged = sound.clone();
+    forged[sound.windows(32).rposition(|it| it == [1; 32]).unwrap() + 16] ^= 2;
+    fs::write(&path, forged).unwrap();
+    assert_eq!(node.chain.block_in_history(175).await, Err(Absent::NotYet));
     fs::write(&path, &sound[..2000]).unwrap();
     assert_eq!(node.chain.block_in_history(175).await, Err(Absent::NotYet));
     tokio::time::sleep(Duration::from_secs(3)).await;

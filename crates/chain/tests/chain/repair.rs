@@ -111,7 +111,7 @@ async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
             flip(&dir.path().join(copy), 70);
         }
         // These name the set too.
-        for copy in ["checkpoint.json", "checkpoint-copy"] {
+        for copy in ["checkpoint.json", "checkpoint-copy", "checkpoint-copy2"] {
             let _ = fs::remove_file(dir.path().join(copy));
         }
         if were_blank {
@@ -122,7 +122,11 @@ async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
     let keeper = world.start_founder(FOLLOWER + 3).await;
     keeper.add(&world.tips[..world.tips.len() - 1]).await;
     disks.push(keeper.stop());
-    let start = |(index, dir)| world.start(index, Options { dir: Some(dir), ..Options::default() });
+    let start = |(index, dir)| {
+        let node = world.start(index, Options { dir: Some(dir), ..Options::default() });
+        assert!(index == 3 || node.height() == 0, "some file still proves its tip");
+        node
+    };
     let nodes = Vec::from_iter(disks.into_iter().enumerate().map(start));
     for node in &nodes {
         node.reaches(world.height()).await;

@@ -60,6 +60,30 @@ fn a_key_is_encrypted_in_place_as_openssl_does_it_and_opens_only_with_its_passph
     assert!(with("other", "address c.key").unwrap_err().contains("no Ed25519 key"));
     assert_eq!(with("new", "keygen --encrypt d.key"), with("new", "address d.key"));
     assert!(shell.read("d.key").starts_with("-----BEGIN ENCRYPTED"));
+
+    // The salt, and then the three numbers that make a guess dear.
+    let [a, d] = ["a.key", "d.key"].map(|file| {
+        sh(
+            &shell,
+            &format!("openssl asn1parse -in {file} | grep -A5 :scrypt | tail -4 | sed 's/.*://'"),
+        )
+    });
+    assert!([&a, &d].iter().all(|it| it.as_ref().unwrap().ends_with("\n4000\n08\n05")), "{a:?}");
+    assert_ne!(a, d);
+}
+
+#[test]
+fn a_signer_that_fails_is_not_believed_and_its_line_is_not_quoted() {
+    let shell = Shell::new();
+    let address = shell.ok("keygen a.key");
+    let key = shell.ok("address --hex a.key");
+    let ask = |code| {
+        let signer = format!("f() {{ echo {key}; return {code}; }}; PIN=sesame f");
+        sh(&shell, &format!("kestrel address --signer '{signer}'"))
+    };
+    assert_eq!(ask(0), Ok(address));
+    let error = ask(1).unwrap_err();
+    assert!(error.contains("failed") && !error.contains("sesame"), "{error}");
 }
 
 #[test]

@@ -35,9 +35,12 @@ impl Validators {
         }
     }
 
-    /// For its first ten seconds, no validator serves `recipe` an old block.
-    fn hide_history_from(&mut self, recipe: impl FnOnce()) {
+    /// No validator serves an old block until ten seconds into the next [`Self::show_history_late`].
+    fn hide_history(&mut self) {
         self.restart(ALL_BLOCKS, TWO_BLOCKS);
+    }
+
+    fn show_history_late(&mut self, recipe: impl FnOnce()) {
         let (has_ended, end) = mpsc::channel::<()>();
         thread::scope(|scope| {
             scope.spawn(move || {
@@ -81,9 +84,11 @@ fn the_test_for_a_safe_history_waits_for_the_gap_of_a_node_that_was_away() {
     let top = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(3) + 24;
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(top));
 
-    validators.hide_history_from(|| {
-        machine.restart(&mut shell);
-        eventually(|| shell.get(NODE, "/v1/blocks/1").0 == 200);
+    validators.hide_history();
+    machine.restart(&mut shell);
+    eventually(|| shell.get(NODE, "/v1/blocks/1").0 == 200);
+    shell.await_status("net/node4", |status| status["height"].as_u64() > Some(top));
+    validators.show_history_late(|| {
         let said = machine.follow(&mut shell, "See that the history is safe", &[]);
         assert!(said.contains("history is here"));
         assert_serves(&shell, top);
@@ -102,8 +107,9 @@ fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
     file.write_all_at(b"rot", (u64::from_be_bytes(slot) >> 8) + 100).unwrap();
     shell.fails("db verify --home net/node4", "1 blocks and 0 files of handovers are damaged");
 
-    validators.hide_history_from(|| {
-        machine.restart(&mut shell);
+    validators.hide_history();
+    machine.restart(&mut shell);
+    validators.show_history_late(|| {
         // The first wait would outlast the hiding, and leave the second untested.
         machine.follow(&mut shell, "Replace a disk", &[("kestrel wait --for safe-to-wipe", ":")]);
         assert_serves(&shell, 8);

@@ -1,10 +1,10 @@
 use std::io::{BufRead, BufReader};
 
 use kestrel_ledger::{
-    Action, Trusting,
-    testing::{Committee, candidate},
+    Action, Body, Fees, FinalProof, ProvenReceipt, Receipt, Trailer, Trusting,
+    testing::{Committee, account_key, candidate},
 };
-use kestrel_trie::Hash;
+use kestrel_trie::{Fragment, Hash, Position};
 
 use super::*;
 
@@ -44,4 +44,22 @@ async fn a_client_asks_for_no_height_of_a_retired_set() {
     assert!(client.account(&Address([1; 32])).await.is_err());
     let request = request.join().unwrap();
     assert!(request.split(['?', '&', ' ']).any(|it| it == "min_height=2"), "{request}");
+}
+
+#[test]
+fn a_receipt_checks_offline_only_while_its_signers_are_not_known_to_have_retired() {
+    let mut chain = Committee::new(4, 2, Hash([0; 32]));
+    let (id, mut trust) = (*chain.genesis().chain_id(), Trust::new(chain.genesis()));
+    let paid = account_key(0).transfer(&id, Address([7; 32]), 1, 0);
+    let body = [vec![paid], Trailer::new(5, &[true]).records(1)].concat();
+    let leaf = Body::of_final(&body, id, 1, Fees::ZERO).unwrap().leaf().unwrap();
+    let state = Fragment::from_leaves(Position::ROOT, &[leaf]).unwrap();
+    let tip = chain.extend(state.hash(), Vec::new(), vec![chain.change(Action::Add(candidate(4)))]);
+    let (headers, certificate) = (vec![tip.block.header().clone()], tip.certificate.clone());
+    let (receipt, proof) =
+        (Receipt::of(id, 1, &body, 0).unwrap(), FinalProof { headers, certificate });
+    let proven = ProvenReceipt { receipt, proof, path: state.encode() };
+    assert_eq!(crate::verify_receipt(&trust, &proven).unwrap().transfer, paid);
+    trust.advance(&tip.handover().unwrap()).unwrap();
+    assert!(matches!(crate::verify_receipt(&trust, &proven), Err(VerifyError::Retired)));
 }

@@ -332,6 +332,16 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[tokio::test]
+    async fn a_vote_that_could_not_be_counted_takes_the_mark_away() {
+        let home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        assert_eq!(home.start(0).await, Found::Sound);
+        home.count().memory.note(None);
+        assert_eq!(home.start(0).await, Found::Doubted);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
     async fn the_mark_of_a_wrong_key_costs_the_right_one_nothing() {
         let mut home = Home::new(TempDir::new_in("/dev/shm").ok());
         home.start(3).await;

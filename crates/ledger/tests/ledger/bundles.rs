@@ -230,6 +230,58 @@ fn a_payer_signs_the_bytes_of_the_model() {
     }
 }
 
+#[test]
+fn no_block_after_its_last_height_holds_a_bundle() {
+    let (key, rows) = (account_key(0), [(Address([7; 32]), 1, Reference::NONE)]);
+    let deadline = Deadline { last_height: 7, ..Deadline::NONE };
+    let mut bundle = Unsealed::new(key.address(), 0, &rows, deadline, [0; 8]).unwrap();
+    bundle.sign(&VECTORS.chain, &key).unwrap();
+    let fault = |height| {
+        let body = [bundle.seal().unwrap(), Trailer::new(5, &[false; 2]).records(height)].concat();
+        Body::read(&body, rules(height), 5).err()
+    };
+    assert_eq!([7, 8].map(fault), [None, Some(FormError::PastDeadline)]);
+}
+
+#[test]
+fn a_reference_is_printable_ascii() {
+    let mut record = *VECTORS.records.iter().find(|it| it.reference().is_some()).unwrap();
+    for byte in 0..=u8::MAX {
+        record.signature.0[25..27].copy_from_slice(&[byte, b'a']);
+        assert_eq!(record.terms().unwrap().is_ok(), (0x20..0x7f).contains(&byte), "{byte}");
+    }
+}
+
+#[test]
+fn each_signature_of_a_shared_account_must_hold() {
+    let (keys, rows) = ([0, 1, 2].map(account_key), [(Address([7; 32]), 1, Reference::NONE)]);
+    let policy = Policy::new(3, keys.iter().map(AccountKey::address).collect()).unwrap();
+    let mut bundle = Unsealed::shared(policy, 0, &rows, Deadline::NONE, [0; 8]).unwrap();
+    keys.iter().for_each(|key| _ = bundle.sign(&VECTORS.chain, key).unwrap());
+    let is_signed =
+        |records: &[Transfer]| units_signed(&VECTORS.chain, Unit::cut(records).map(Result::unwrap));
+    assert!(is_signed(&bundle.seal().unwrap()));
+    // The seals have the policy, two bytes that name the signers, and then their signatures.
+    for at in [0, 1, 2].map(|signer| 3 + 3 * 32 + 2 + 64 * signer) {
+        let mut records = bundle.seal().unwrap();
+        records[1 + at / 64].signature.0[at % 64] ^= 1;
+        assert!(!is_signed(&records), "byte {at}");
+    }
+}
+
+#[test]
+fn a_credit_counts_only_above_one_anchor_and_up_to_the_other() {
+    let proven = replay(&VECTORS.json["chains"][0]).1;
+    let mut row = proven.into_values().find(|it| it.transfer.from != it.transfer.to).unwrap();
+    let anchors = [(4, 0), (6, row.transfer.amount)]
+        .map(|(height, balance)| Anchor { height, account: Account { balance, nonce: 0 } });
+    let counts = [4, 5, 6, 7].map(|height| {
+        row.height = height;
+        is_complete(&VECTORS.chain, &row.transfer.to, anchors, &[row])
+    });
+    assert_eq!(counts, [false, true, true, false]);
+}
+
 /// Plain transfers of one sender, with their trailer at height 1.
 fn plain_body(count: usize) -> Vec<Transfer> {
     let first = account_key(0).transfer(&VECTORS.chain, Address([7; 32]), 1, 0);

@@ -80,7 +80,7 @@ impl Rig {
     }
 
     fn fold(&self) {
-        while self.store.fold().unwrap() {}
+        assert!((0..10_000).any(|_| !self.store.fold().unwrap()), "folding has no end");
         maintain(&self.store);
     }
 

@@ -107,6 +107,14 @@ fn twenty_lying_peers_that_are_by_far_the_nearest_are_found_out() {
     }
 }
 
+#[test]
+fn forty_five_such_peers_are_found_out_too() {
+    for seed in 1..3 {
+        let (times, _) = simulate(Case { seed, blocks: 6, liars: 45, liars_ms: 1, ..SMALL }.run());
+        assert!(times[4..].iter().all(|time| *time < IN_TIME), "{times:?}");
+    }
+}
+
 /// An open bug: see `journal/bugs/joining/bug-many-near-peers-won-every-race.md`.
 #[test]
 #[should_panic(expected = "a witness was late")]

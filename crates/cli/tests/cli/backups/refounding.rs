@@ -79,7 +79,9 @@ fn nodes_that_miss_a_refounding_harm_nobody_and_move_over_later() {
     assert!(shell.ok(&format!("{REFOUND} net/node0 kept")).contains("was left as it is"));
     fs::remove_dir_all(shell.path("net/node0/data")).unwrap();
     fs::copy(shell.path("net/genesis.json"), shell.path("net/node0/genesis.json")).unwrap();
-    fails(&shell, "run --home net/node0", "for good");
+    assert_eq!(shell.start_node("net/node0", "").wait().code(), Some(1));
+    let log = shell.read("net/node0.log");
+    assert!(log.lines().last().unwrap().contains("for good"), "{log}");
     fails(&shell, &format!("{REFOUND} net/node0 kept"), "must not begin it again");
     shell.ok(&format!("{REFOUND} net/node0"));
     assert!(!shell.path("net/node0/data/chain/newcomer").exists());

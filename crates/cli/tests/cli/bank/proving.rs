@@ -114,7 +114,7 @@ fn liar_no_row_between_anchors_can_be_dropped_altered_repeated_or_substituted() 
 
     // From the newest, the rows are the debit, the credits of 30 and 7, and the credit of 7 before the anchor.
     type Lie = (&'static [usize], fn(&mut Value));
-    let lies: [Lie; 10] = [
+    let lies: [Lie; 11] = [
         (&[0, 1], |_| {}),
         (&[2], |_| {}),
         (&[0, 1, 2, 2], |_| {}),
@@ -124,6 +124,8 @@ fn liar_no_row_between_anchors_can_be_dropped_altered_repeated_or_substituted() 
         (&[0, 1, 2], |it| it["payments"][0]["fee"] = "11".into()),
         (&[0, 1, 2], |it| it["payments"][0]["timestamp"] = 0.into()),
         (&[0, 1, 2], |it| it["receipts"] = Value::Array(Vec::new())),
+        // This row has no reference or fee that would give it away.
+        (&[0], |it| it["receipts"] = Value::Array(Vec::new())),
         (&[0, 1, 2], |it| {
             it["receipts"][1] = it["receipts"][1]
                 .as_str()
@@ -151,6 +153,26 @@ fn liar_no_row_between_anchors_can_be_dropped_altered_repeated_or_substituted() 
     // It reads on beyond its one row, to an anchor.
     assert!(statement(shell, &format!("{line} --last 1")).1.contains("none is missing"));
     assert_eq!(statement(shell, &line).0.len(), 0);
+}
+
+#[test]
+fn liar_no_node_can_give_a_true_answer_to_another_question() {
+    let fleet = bank("", "");
+    let (shell, shop) = (&fleet.shell, fleet.shell.ok("keygen shop.key"));
+    let id = pay(shell, RICH, &shop, &format!("--amount 7 --reference a --also {shop}:30"));
+    let height = fleet.height(0);
+    let [asked, earlier] = [height, height - 1].map(|it| format!("height={it}"));
+    for (line, asked, answered) in [
+        (format!("receipt {id} --part 1"), "/receipts/0".into(), "/receipts/1".into()),
+        (format!("fees --height {height}"), asked, earlier),
+    ] {
+        let [honest, liar] = [asked.clone(), answered].map(|answered: String| {
+            let (node, asked) = (shell.api(0), asked.clone());
+            Proxy::inventing(move |path| get(&node, &path.replace(&asked, &answered)))
+        });
+        save(shell, &format!("{line} --api {}", honest.url), "answer");
+        shell.fails(&format!("{line} --api {}", liar.url), "does not verify");
+    }
 }
 
 #[test]

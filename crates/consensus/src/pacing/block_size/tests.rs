@@ -280,6 +280,16 @@ fn neither_three_failed_proposals_nor_many_of_one_turn_shrink_the_next_block() {
 }
 
 #[test]
+fn empty_blocks_between_failed_proposals_do_not_keep_the_next_from_shrinking() {
+    let mut size = in_time();
+    for view in [5, 7, 9, 11] {
+        size.record(round(0, view), 0, Some(TIMING.block / 10), true);
+        size.record(round(0, view + 1), 30_000, None, true);
+    }
+    assert_eq!(size.limit(), 15_000);
+}
+
+#[test]
 fn the_block_that_waited_out_a_halt_and_a_late_one_after_it_leave_room_for_the_backlog() {
     let mut size = in_time();
     size.record(round(0, 5), 31_000, Some(TIMING.block * 60), false);

@@ -90,6 +90,15 @@ fn only_its_own_keys_signature_for_this_chain_deposes_a_home() {
 }
 
 #[test]
+fn a_deposed_home_cannot_show_the_term_of_another_key() {
+    let (peer, shown) = (home(1, false), Some(signed(3, SECOND)));
+    assert!(peer.terms.hear(&key(2), telling(&[signed(0, SECOND)]), false));
+    let told = Telling { shown, synced: Term::FIRST, highest: Vec::new() };
+    assert!(!peer.terms.hear(&key(0), Some(told.clone()), false));
+    assert!(peer.terms.hear(&key(3), Some(told), false));
+}
+
+#[test]
 fn a_peer_says_that_it_has_synced_a_term_only_once_it_has_and_passes_it_on_only_to_those_who_lack_it()
  {
     let (peer, other) = (home(1, false), home(2, false));

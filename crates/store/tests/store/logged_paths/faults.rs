@@ -96,6 +96,10 @@ fn paths_whose_frame_a_crash_took_stay_void() {
         before.create(name).unwrap().write(0, &bytes).unwrap();
     }
     rig.restart(before);
+    // The opening has noted that they are void, and no power cut can take that note.
+    let note = rig.logs().into_iter().max().unwrap();
+    let size = |disk: &MemoryDisk| disk.open(&note).and_then(|it| it.size()).ok();
+    assert_eq!(size(&rig.disk.synced_copy()), size(&rig.disk));
     rig.fill(0..128);
     for store in [&rig.full, &rig.direct, &rig.store] {
         finalize(store, &parent, &changes).unwrap();
