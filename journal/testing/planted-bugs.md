@@ -5,7 +5,7 @@
 - **Main figure.** In the first full run of 74 bugs, four were not caught, although each named a test that passes and
   looks right. One of those tests had stopped testing anything.
 - **Status.** Current. The bugs are in [`mutants/`](../../mutants), and the latest results are
-  [below](#after-recovery-streaming-and-the-mempool-were-replaced).
+  [below](#all-513-in-one-build).
 
 ## The problem
 
@@ -82,6 +82,72 @@ All 349 were planted at `c8a741eb`, in three streams at low priority on a busy m
 | `lost-handovers-blank-the-disk` | Survived | A node now starts from its own checkpoint, so losing the handovers no longer reached that code. The test deletes the checkpoint too, and it is caught |
 | `rot-passes-for-a-torn-write` | Survived | The mark of the vote log's end now shows the same damage. The bug removes both guards, and is caught |
 | `first-vote-never-waits` | Survived | Probably the test's fill ends before any first vote could come. A unit test now has the bound, and catches it |
+
+## All 513 in one build
+
+All 414 bugs ran at `fae65c84`, with 99 new ones for what was built since `728ee5cb`. **None was left out. 479 were caught
+at once, 31 survived, 2 hung their tests, and 1 did not compile. All 34 are now caught,** and none showed a bug in the node.
+
+| | Run | Caught | Survived | Hung | Did not compile | Closed |
+|---|--:|--:|--:|--:|--:|--:|
+| Earlier bugs | 414 | 406 | 7 | 0 | 1 | 8 |
+| New bugs | 99 | 73 | 24 | 2 | 0 | 26 |
+
+Each of the 454 checks also ran in the same build with no bug, and all passed. 17 bugs last ran on a commit of about an hour
+later. The others were not run again on later commits.
+
+### How it took minutes
+
+We had six cores. A build of all tests took about 10 minutes there, and one change in `net` and `consensus` about 7, so a build for
+each bug was out of reach. Instead **a copy of the tree held all bugs at once, each behind a switch.** A script of 70 lines found the
+function around each edit with `tree-sitter`, and made its body `if is_on("name") { edited body } else { body }`.
+
+- The switch was a file, in a folder that each run had to itself in a mount namespace. A variable would not do, since the tests clear their nodes' environment.
+- A bug that was on left a mark when its function ran. Two survivors had none, which at once showed tests that did not reach their code.
+- Sixteen edits were in constants, macros, the runbook, or functions that return `impl Trait`. We wrote their switches by hand. One attribute of `serde` has no
+  switch, and was compiled into the later builds. Three bugs add a method, which was added for all.
+- Up to about 25 checks ran at once, each in a network namespace, and the next began whenever the cores were a fifth idle.
+
+Half of the bugs took under 0.7 s, and 59 took over 85 s, mostly waiting for a test's patience to end. The tests of the 414 were done 18 minutes after the first began,
+and the 26 scenarios after 33, while two more builds took the same cores. The optimization stayed as in `cargo xtask test`, so no timing changed.
+
+The script is not in `cargo xtask mutants`. It needs a parser and those sixteen exceptions, which every later edit would have to keep up. It also shows
+less in one way: that a bug compiles beside its original, and not alone. We gave scenarios 300 s at first, which cut `pieces-are-not-served` short of its verdict. It was caught with no such limit.
+
+### Earlier bugs that got through
+
+| Bug | Why | Now |
+|---|---|---|
+| `lost-handovers-blank-the-disk`, `regained-tip-ends-any-blankness` | **Both tests had stopped testing anything, for the second time.** The checkpoint had got a third copy, which they did not delete | They delete it, and assert that the node starts without its tip |
+| `block-one-is-enough` | The test hid blocks by `history_blocks`. But peers get all blocks above the oldest piece, which in so short a chain is that of genesis. The bug was caught only by a race, in 1 of 3 runs. We first blamed the ten seconds of hiding, and moving those changed nothing | The test takes the blocks out of the validators' files. Caught in 3 of 3 |
+| `nearest-peer-is-raced` | Twenty liars no longer need the draw, probably because overdue calls are now hedged: at most 1 of 8 witnesses is late either way. Among 45 the draw leaves 2 or 3 late, and the bug 6 or 7 | A test with 45 |
+| `voted-blocks-not-handed-back` | A notarization in the journal now has the block read too. Five likely tests passed with the bug | The bug removes both ways. **No test that we tried needs `hold_voted_above` alone** |
+| `any-error-is-damage` | Caught in 1 of 2 runs. We think that the test can kill the node before it has settled | It names a unit test |
+| `junk-read-in-every-turn` | We think that a starved machine reads too little of a flood to pass the bound | It names a unit test of the debt |
+| `answer-before-final` | Did not compile, since a field had got a name | Rewritten |
+
+### New bugs that got through
+
+The new ones are in the four lanes, deadlines, references, shared accounts, trailers, receipts, statements, encrypted keys, `--signer`, private networks,
+archives, terms, marks in memory, refounding, flat paths, the log of paths, shared reads, the mempool's order, the size of blocks and the gates. For 22 of them we ran all
+tests of the module, and named one that failed. For the rest we tried only the test that looked right, so another may have caught a survivor.
+
+| Bugs | What no test showed | Now |
+|---|---|---|
+| `only-the-first-signer-is-checked`, `deadline-one-block-late`, `reference-with-control-bytes`, `statement-takes-an-older-row` | The committed vectors of protocol 3 let these pass, although they caught the other 14 that named them. **With the first, one key could spend from a shared account** | Four tests of those edges. The vectors are as they were, so clients in other languages are not held to them |
+| `paths-not-compared`, `misplaced-leaf-in-paths`, `paths-too-deep` | The test of flipped bits allows a false reply to pass, as long as no false path follows | A test of each refusal |
+| `shown-key-needs-no-proof` | No test showed a key in TLS without holding it | One does, at both ends |
+| `open-follower-is-admitted` | An open follower never speaks TLS, so it is refused earlier. Our first new test missed that too | A test with an open validator that leaves the set |
+| `term-of-another-key-shown`, `stale-mark-stays` | A true term of the wrong key, and a vote that could not be counted | A unit test each |
+| `receipt-for-another-place`, `sum-of-fees-for-another-height`, `row-without-a-receipt` | A true answer to another question. The one lie without receipts had a row with a reference, which gave it away | A test, and one more lie |
+| `archived-block-believed`, `one-keeper-counts-twice` | A well-formed false block in an archive, and one keeper at two addresses | A forged object, and a unit test |
+| `passphrase-is-cheap-to-guess`, `one-salt-for-all-keys`, `signers-failure-ignored`, `signers-line-is-quoted` | The cost and the salt of an encrypted key, and a signer that prints a key and then fails | OpenSSL reads both from the file, and a test has such a signer |
+| `opening-is-not-synced`, `empty-block-ends-a-run` | A power cut right after an opening, and empty blocks between failed ones | One assertion, and a unit test |
+| `keepers-blocks-unchecked`, `blocks-taken-back-unasked` | Our mistakes: the first edit changed next to nothing, and the second named the wrong test | Planted and named anew |
+| `ended-chain-runs-again`, `folded-paths-folded-again` (hung) | One test waited for a node to end, and one for folding to end | Both waits have a bound |
+
+`receipt-of-retired-validators` counts as caught at once, but by a test that we wrote with it, having found none. After private validators learnt to close
+themselves, `private-node-dials-in-the-clear` met a second guard and overflowed the stack. It now removes both.
 
 ## Mechanical mutants
 

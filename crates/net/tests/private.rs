@@ -106,15 +106,16 @@ async fn a_private_node_tells_no_secret_to_a_key_that_it_does_not_know() {
 
 #[tokio::test]
 async fn a_listed_node_that_is_not_private_is_answered_only_while_it_is_a_validator() {
-    let [server, open] = [node(0, Some(&[1])), node(1, None)];
-    let set = vec![(key(0), server.address().clone()), (key(1), open.address().clone())];
-    for (index, node) in [(0, &server), (1, &open)] {
+    let nodes = [node(0, Some(&[1])), node(1, None), node(2, None), node(3, None)];
+    let set = Vec::from_iter((0..).map(key).zip(nodes.iter().map(|it| it.address().clone())));
+    let [server, open, ..] = &nodes;
+    for (index, node) in (0..).zip(&nodes) {
         node.set_keys(&PrivateKey::from_seed(index), set.clone());
         node.set_validators(set.iter().map(|it| it.1.clone()));
     }
-    assert_eq!(call(&open, server.address(), ECHO, SECRET).await, Ok(()));
+    assert_eq!(call(open, server.address(), ECHO, SECRET).await, Ok(()));
     server.set_keys(&PrivateKey::from_seed(0), set[..1].into());
-    assert_eq!(call(&open, server.address(), ECHO, SECRET).await, Err(NotAdmitted));
+    assert_eq!(call(open, server.address(), ECHO, SECRET).await, Err(NotAdmitted));
 }
 
 #[tokio::test]

@@ -59,7 +59,7 @@ impl Mutant {
 }
 
 impl Check {
-    /// Whether the tree has such a scenario, or a function with the test's name in that package.
+    /// Whether the tree has such a scenario, or in that package a function or a macro's case with the test's name.
     pub fn exists(&self) -> bool {
         match self {
             Self::Scenario { scenario } => {
@@ -67,10 +67,11 @@ impl Check {
             }
             Self::Test { package, test, .. } => {
                 let folder = Path::new("crates").join(package.trim_start_matches("kestrel-"));
-                let function = format!("fn {}(", test.rsplit(':').next().unwrap_or(test));
+                let name = test.rsplit(':').next().unwrap_or(test);
+                let (function, case) = (format!("fn {name}("), format!(" {name}: |"));
                 let files = WalkDir::new(folder).into_iter().flatten();
                 let mut texts = files.filter_map(|file| fs::read_to_string(file.path()).ok());
-                texts.any(|text| text.contains(&function))
+                texts.any(|text| text.contains(&function) || text.contains(&case))
             }
         }
     }

@@ -2,7 +2,7 @@
 
 mod disaster;
 #[cfg(target_os = "linux")]
-mod faults;
+pub mod faults;
 #[cfg(target_os = "linux")]
 mod refounding;
 #[cfg(target_os = "linux")]

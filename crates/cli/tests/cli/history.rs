@@ -1,11 +1,15 @@
 //! The runbook's recipes that remove data leave a copy of every block, and a node that cannot keep
 //! its blocks says so.
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::mpsc, thread, time::Duration};
+use std::{
+    fs, ops::RangeInclusive, os::unix::fs::FileExt, path::PathBuf, sync::mpsc, thread,
+    time::Duration,
+};
 
 use rustix::process::Signal;
 
 use crate::{
+    backups::faults::hide,
     runbook::Machine,
     shell::{Running, Shell, eventually},
 };
@@ -20,6 +24,7 @@ struct Validators {
     running: Vec<Running>,
     net: PathBuf,
     shell: Shell,
+    put_back: Vec<Box<dyn Fn() + Send>>,
 }
 
 impl Validators {
@@ -35,8 +40,13 @@ impl Validators {
         }
     }
 
-    /// No validator serves an old block until ten seconds into the next [`Self::show_history_late`].
-    fn hide_history(&mut self) {
+    /// No validator has these blocks until ten seconds into the next [`Self::show_history_late`]. A bound
+    /// alone would not do, since peers get all blocks above the oldest piece of the state.
+    fn hide_history(&mut self, heights: RangeInclusive<u64>) {
+        for node in 0..4 {
+            let file = format!("{}/node{node}/data/chain/0000000000.blocks-v1", self.net.display());
+            self.put_back.push(Box::new(hide(&self.shell, &file, heights.clone())));
+        }
         self.restart(ALL_BLOCKS, TWO_BLOCKS);
     }
 
@@ -46,6 +56,7 @@ impl Validators {
             scope.spawn(move || {
                 if end.recv_timeout(Duration::from_secs(10)) == Err(mpsc::RecvTimeoutError::Timeout)
                 {
+                    self.put_back.iter().for_each(|it| it());
                     self.restart(TWO_BLOCKS, ALL_BLOCKS);
                 }
             });
@@ -57,8 +68,12 @@ impl Validators {
 
 /// A running chain, and a follower that has stopped with the blocks up to `height` at least.
 fn network(shell: &mut Shell, height: u64) -> (Validators, Machine) {
-    let mut validators =
-        Validators { running: Vec::new(), net: shell.path("net"), shell: Shell::new() };
+    let mut validators = Validators {
+        running: Vec::new(),
+        net: shell.path("net"),
+        shell: Shell::new(),
+        put_back: Vec::new(),
+    };
     validators.restart(TWO_BLOCKS, ALL_BLOCKS);
     let mut machine = Machine::start(shell, NODE.into());
     shell.await_status("net/node4", |status| {
@@ -84,7 +99,7 @@ fn the_test_for_a_safe_history_waits_for_the_gap_of_a_node_that_was_away() {
     let top = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(3) + 24;
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(top));
 
-    validators.hide_history();
+    validators.hide_history(top - 20..=top - 16);
     machine.restart(&mut shell);
     eventually(|| shell.get(NODE, "/v1/blocks/1").0 == 200);
     shell.await_status("net/node4", |status| status["height"].as_u64() > Some(top));
@@ -107,7 +122,8 @@ fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
     file.write_all_at(b"rot", (u64::from_be_bytes(slot) >> 8) + 100).unwrap();
     shell.fails("db verify --home net/node4", "1 blocks and 0 files of handovers are damaged");
 
-    validators.hide_history();
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(20));
+    validators.hide_history(3..=3);
     machine.restart(&mut shell);
     validators.show_history_late(|| {
         // The first wait would outlast the hiding, and leave the second untested.
