@@ -93,8 +93,8 @@ at once, 31 survived, 2 hung their tests, and 1 did not compile. All 34 are now 
 | Earlier bugs | 414 | 406 | 7 | 0 | 1 | 8 |
 | New bugs | 99 | 73 | 24 | 2 | 0 | 26 |
 
-Each of the 454 checks also ran in the same build with no bug, and all passed. 17 bugs last ran on a commit of about an hour
-later. The others were not run again on later commits.
+Each of the 454 checks also ran in the same build with no bug, and all passed. 18 bugs last ran on commits of up to an hour
+later. The others were not run again there. `fill-ignores-paths` came meanwhile, and is caught too.
 
 ### How it took minutes
 
@@ -119,7 +119,7 @@ less in one way: that a bug compiles beside its original, and not alone. We gave
 | Bug | Why | Now |
 |---|---|---|
 | `lost-handovers-blank-the-disk`, `regained-tip-ends-any-blankness` | **Both tests had stopped testing anything, for the second time.** The checkpoint had got a third copy, which they did not delete | They delete it, and assert that the node starts without its tip |
-| `block-one-is-enough` | The test hid blocks by `history_blocks`. But peers get all blocks above the oldest piece, which in so short a chain is that of genesis. The bug was caught only by a race, in 1 of 3 runs. We first blamed the ten seconds of hiding, and moving those changed nothing | The test takes the blocks out of the validators' files. Caught in 3 of 3 |
+| `block-one-is-enough` | The test hid blocks by `history_blocks`. But peers get all blocks above the oldest piece, which in so short a chain is that of genesis. The bug was caught only by a race, in 1 of 3 runs. We first blamed the ten seconds of hiding, and moving those changed nothing | The test takes the blocks out of the validators' files. Caught in 4 of 4. The test of replacing a disk hid nothing either, and now does |
 | `nearest-peer-is-raced` | Twenty liars no longer need the draw, probably because overdue calls are now hedged: at most 1 of 8 witnesses is late either way. Among 45 the draw leaves 2 or 3 late, and the bug 6 or 7 | A test with 45 |
 | `voted-blocks-not-handed-back` | A notarization in the journal now has the block read too. Five likely tests passed with the bug | The bug removes both ways. **No test that we tried needs `hold_voted_above` alone** |
 | `any-error-is-damage` | Caught in 1 of 2 runs. We think that the test can kill the node before it has settled | It names a unit test |
