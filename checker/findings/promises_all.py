@@ -15,27 +15,30 @@ from pathlib import Path
 
 import promises_common
 
-FIRST = "promise_check.py --minutes 0"
-# Between them, the parts of the first script have each of its episodes.
+FIRST = "promise_check.py --minutes 0 --validators"
+# Between them, the first four parts have each episode of the first script. A part takes one to two
+# cores, and on cores that are full the clients are too late to judge P19.
 LANES = [
     [
-        f"{FIRST} --validators 4 --only hidden_finality,liars,failover,gated_wipes,storm,"
-        "backlog,halt"
-    ],
-    [f"{FIRST} --validators 4 --only surge,set_change,set_change,block_limit,long_absence,lossy"],
-    [
-        f"{FIRST} --validators 7 --only crashes,flapping,partition,wipe_in_turn,old_disk,storm,"
-        "complete_nodes_down,damage_identity"
+        f"{FIRST} 4 --only hidden_finality,liars,failover,gated_wipes,storm,backlog,halt",
+        "promises_terms.py",
     ],
     [
-        f"{FIRST} --validators 5 --only damage,restart_alone,lone_peer,full_disk,restore,durable,"
-        "reset,old_disk,old_disk"
+        f"{FIRST} 4 --only surge,set_change,set_change,block_limit,long_absence,lossy",
+        "promises_private.py",
     ],
-    ["promises_records.py"],
-    ["promises_refounding.py", "promises_private.py"],
-    ["promises_terms.py", "promises_overload.py"],
+    [
+        f"{FIRST} 7 --only crashes,flapping,partition,wipe_in_turn,old_disk,storm,"
+        "complete_nodes_down,damage_identity",
+        "promises_overload.py",
+    ],
+    [
+        f"{FIRST} 5 --only damage,restart_alone,lone_peer,full_disk,restore,durable,reset,"
+        "old_disk,old_disk",
+        "promises_refounding.py",
+    ],
+    ["promises_records.py", "promises_large_state.py"],
     ["promises_archive.py", "promises_gates.py"],
-    ["promises_large_state.py"],
 ]
 
 
@@ -48,7 +51,7 @@ def run_lane(number: int) -> list[tuple[Path, int]]:
         out.mkdir(parents=True)
         command = [sys.executable, Path(__file__).with_name(script), kestrel, *flags]
         with open(out / "verdicts.txt", "w") as file:
-            words = [*command, "--seed", f"{seed}-{number}", "--out", out]
+            words = [*command, "--seed", f"{seed}-{out.name}", "--out", out]
             code = subprocess.call(list(map(str, words)), stdout=file, stderr=file)
         print(f"{out} ended with {code}", flush=True)
         done.append((out / "verdicts.txt", code))
