@@ -75,7 +75,7 @@ def has_deleted(node: Node) -> bool:
 
 
 def pay_by_command(kind: str, line: str, amounts: list[int]) -> None:
-    """A third of the first tries are killed."""
+    """A third of the first tries are killed within 1.5 s, unless they have ended."""
     owed.extend(amounts)
     for seconds in [random.choice([random.uniform(0, 1.5), 60, 60]), *[60] * 5]:
         code, printed = run(OLD, line, seconds)
