@@ -362,6 +362,7 @@ pub struct Limits {
     pub complete_s: Option<f64>,
     /// A returning node's time until it is complete, over that of the same node when blank.
     pub complete_over_blank: Option<f64>,
+    /// Not for a node that left complete and is so again, since it had next to nothing to fetch.
     pub fill_mb_per_s: Option<f64>,
     pub votes_on_time: Option<f64>,
     pub vote_p99_ms: Option<f64>,

@@ -142,6 +142,9 @@ impl<'a> Breakdown<'a> {
         let proposed = |height| facts.proposed.get(&facts.finals.get(&height)?.0).copied();
         let waits = facts.replay.transfers().filter(|(due, _)| span.contains(due));
         let waits = waits.filter_map(|(due, height)| Some(1000.0 * (proposed(height?)? - due)));
+        let in_lab = facts.replay.deliveries().filter(|(due, _)| span.contains(due));
+        let in_lab =
+            in_lab.map(|(due, offered)| offered.map_or(NEVER_MS, |at| 1000.0 * (at - due)));
         let each_block = |end: &dyn Fn(u64) -> Option<Time>| {
             let took = |height| Some(1000.0 * (end(height)? - proposed(height)?));
             spread(Spread::of(self.heights(&span).filter_map(took)))
@@ -156,6 +159,7 @@ impl<'a> Breakdown<'a> {
                 ("The largest gap, s", seconds(window.largest_gap_s)),
                 ("Transfers in a block", spread(sizes)),
                 ("**A payment,** ms", spread(window.finality_ms)),
+                ("until a node has answered it", spread(Spread::of(in_lab))),
                 ("until its block is proposed", spread(Spread::of(waits))),
                 ("A proposal, until a quorum has voted", each_block(&quorum)),
                 ("until it is final", each_block(&|height| facts.final_at(height))),

@@ -195,7 +195,7 @@ impl Facts {
         };
         if is_offer && self.nodes[node].honest {
             let head = self.head_at(t);
-            let offer = |serial| self.replay.offered(serial, node, head);
+            let offer = |serial| self.replay.offered(serial, node, t, head);
             match serials {
                 Serials::Fresh { first, count } => (first..first + count as u64).for_each(offer),
                 Serials::Again(serials) => serials.into_iter().for_each(offer),

@@ -61,6 +61,8 @@ pub struct Join {
     pub cold_queries_good: Option<f64>,
     /// How often its final height leapt over blocks, once it was on duty.
     pub jumps: usize,
+    /// Whether it was complete when it was last seen, and has kept its disk.
+    pub was_complete: bool,
     pub complete_s: Option<f64>,
     /// The same over that of the same node when it was blank, unless it is blank now.
     pub complete_over_blank: Option<f64>,
@@ -126,6 +128,7 @@ impl Join {
             *abstentions.entry(reason.clone()).or_default() += 1;
         }
         let finals = between(&facts.nodes[uptime.node].finals, duty.unwrap_or(began), progress.end);
+        let earlier = between(&facts.nodes[uptime.node].statuses, 0.0, uptime.from);
         let filled_until = complete.unwrap_or(progress.end);
         let fill_mb = megabytes(&progress, filled_until, |said| said.filled);
         let needed_s = facts.run.scenario.watch.streak as Time + GRACE_S;
@@ -153,6 +156,7 @@ impl Join {
             cold_query_ms: Spread::of(cold),
             cold_queries_good: mean(flood.map(|query| f64::from(query.good))),
             jumps: finals.windows(2).filter(|pair| pair[1].1 > pair[0].1 + 1).count(),
+            was_complete: !uptime.blank && earlier.last().is_some_and(|(_, said)| said.complete),
             complete_s: since(complete),
             complete_over_blank: None,
             audit: complete.and_then(|complete| audit(facts, uptime, complete)),

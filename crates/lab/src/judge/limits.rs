@@ -60,7 +60,9 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     let voters = |figure: fn(&Join) -> Option<f64>| {
         joins().filter(|join| join.uptime.validator).map(figure).collect()
     };
-    let fill_rates = joins().filter(|join| join.uptime.fill).map(|join| join.fill_mb_per_s);
+    let fill_rates = joins()
+        .filter(|join| join.uptime.fill && !(join.was_complete && join.complete_s.is_some()))
+        .map(|join| join.fill_mb_per_s);
     let fillers = joins()
         .filter(|join| {
             join.uptime.fill && (join.uptime.until.is_none() || join.complete_s.is_some())

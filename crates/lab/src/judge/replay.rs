@@ -50,6 +50,8 @@ struct Sent {
     heights: Vec<Option<u64>>,
     /// The first node to which each was offered since that node last started, and the height then.
     offers: Vec<Option<(u16, u32)>>,
+    /// When the last of those offers was made.
+    offered: Option<Time>,
 }
 
 impl Sent {
@@ -142,16 +144,21 @@ impl Replay {
     pub fn sent(&mut self, due: Time, batch: Batch) {
         let heights = vec![None; batch.transfers.len()];
         let offers = vec![None; batch.transfers.len()];
-        self.batches.insert(batch.first, Sent { due, batch, heights, offers });
+        self.batches.insert(batch.first, Sent { due, batch, heights, offers, offered: None });
     }
 
-    /// Notes that `node` has accepted a transfer or had no room for it, at the final height `head`.
-    pub fn offered(&mut self, serial: Serial, node: Node, head: u64) {
-        let sent = self.batches.range_mut(..=serial).next_back();
-        let offer = sent.and_then(|(first, sent)| sent.offers.get_mut((serial - first) as usize));
-        if let Some(offer) = offer {
-            offer.get_or_insert((node as u16, head as u32));
+    /// Notes that `node` has accepted a transfer or had no room for it, at `time` and the final height `head`.
+    pub fn offered(&mut self, serial: Serial, node: Node, time: Time, head: u64) {
+        let Some((first, sent)) = self.batches.range_mut(..=serial).next_back() else { return };
+        if let Some(offer @ None) = sent.offers.get_mut((serial - first) as usize) {
+            *offer = Some((node as u16, head as u32));
+            sent.offered = Some(time);
         }
+    }
+
+    /// When each batch was due, and when the lab had brought it to a node.
+    pub fn deliveries(&self) -> impl Iterator<Item = (Time, Option<Time>)> {
+        self.batches.values().map(|sent| (sent.due, sent.offered))
     }
 
     /// Nodes that are killed forget what is not final.

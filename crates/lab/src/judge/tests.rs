@@ -462,3 +462,23 @@ fn an_interrupted_fill_is_set_against_the_undisturbed_one() {
     story.status(130.0, 275, true);
     assert_near(story.judge().joins[2].fetched_twice, 0.05);
 }
+
+#[test]
+fn a_returning_node_is_held_to_the_fills_rate_unless_it_was_complete_and_is_so_again() {
+    let slowest = |killed: Time, wiped: bool, completes: bool| {
+        let mut story = Story::flawless();
+        story.limits.fill_mb_per_s = Some(1.0);
+        story.lines.retain(|line| line.t < killed || !matches!(line.entry, Entry::Status { .. }));
+        story.step(killed, KILL, &[JOINER]);
+        if wiped {
+            story.step(111.0, Action::Wipe {}, &[JOINER]);
+        }
+        story.step(112.0, Action::Start(Launch::default()), &[JOINER]);
+        story.status(114.0, 1, completes);
+        story.judge().limits.remove(0).holds
+    };
+    assert!(slowest(110.0, false, true));
+    assert!(!slowest(110.0, false, false), "it never finished");
+    assert!(!slowest(110.0, true, true), "it was blank");
+    assert!(!slowest(99.0, false, true), "it had not been complete");
+}

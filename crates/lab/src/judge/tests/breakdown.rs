@@ -1,5 +1,7 @@
 //! The joiner's API opens at 50.5 s, and its vote on block 52 is late.
 
+use kestrel_client::Submitted;
+
 use super::*;
 use crate::{
     judge::{Breakdown, Machine, Trace},
@@ -24,6 +26,11 @@ fn a_joiners_time_until_duty_is_divided_up_once_and_set_beside_its_machines() {
     let event = Event::Proposal { epoch: 0, view: 51, block: hash(51), height: None };
     story.add(51.0, Entry::Event { node: JOINER, event });
     story.add(60.2, Entry::Event { node: 1, event: vote(Vote::Notarize, 60) });
+    for first in 1..=ENDS_AT {
+        let (sent, serials) = (first as Time - 0.25, Serials::Fresh { first, count: 1 });
+        let reply = Reply::Ok(Submitted { accepted: 1, rejected: vec![] });
+        story.add(sent + 0.125, Entry::Submission { node: 0, sent, serials, reply });
+    }
     story.lines.sort_by(|a, b| a.t.total_cmp(&b.t));
     let mut traces = vec![Trace::default(); 4];
     story.lines.iter().for_each(|line| Trace::absorb(&mut traces, line));
@@ -34,6 +41,7 @@ fn a_joiners_time_until_duty_is_divided_up_once_and_set_beside_its_machines() {
     for row in [
         "| The API is open | 0.50 | 0.50 | 0.50 | 0 |",
         "| **On duty** | 3.30 | 3.30 | 3.30 | 0 |",
+        "| until a node has answered it | 125; 125 |",
         "| starting | 0.50 | 15 |",
         "| no proposal seen yet | 0.50 | 15 |",
         "| between votes | 2.10 | 64 |",
