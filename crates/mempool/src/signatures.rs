@@ -49,30 +49,38 @@ impl Signatures {
         self.check(&self.unknown(transfers))
     }
 
-    /// The same for a block or a slice, on as many cores as it is worth.
-    pub fn all_hold_in_parallel(&self, transfers: &[Transfer]) -> bool {
+    /// The same for a block or a slice, on as many cores as it is worth. `None` if it is no longer wanted
+    /// when its turn comes.
+    pub fn all_hold_in_parallel(
+        &self,
+        transfers: &[Transfer],
+        is_wanted: impl FnOnce() -> bool,
+    ) -> Option<bool> {
         let parts = Unit::batches(transfers, part_length(transfers.len(), 1));
         let mut unknown = side_by_side(parts, |part| self.unknown(part)).concat();
         if unknown.is_empty() {
-            return true;
+            return Some(true);
         }
         let records: usize = unknown.iter().map(|it| it.unit.records().len()).sum();
         let weight = KEYS_A_SIGNATURE * records / unknown.len();
         let _turn = self.all_cores.lock();
+        if !is_wanted() {
+            return None;
+        }
         self.leave_out_known(&mut unknown);
         let parts = unknown.chunks(part_length(unknown.len(), weight));
-        !side_by_side(parts, |part| self.check(part)).contains(&false)
+        Some(!side_by_side(parts, |part| self.check(part)).contains(&false))
     }
 
     /// The same for a block. The digest of its body covers the signatures.
-    pub fn hold_in(&self, block: &Block) -> bool {
+    pub fn hold_in(&self, block: &Block, is_wanted: impl FnOnce() -> bool) -> Option<bool> {
         let body = block.header().body;
         let is_known = self.bodies.lock().get(&body).is_some();
-        let hold = is_known || self.all_hold_in_parallel(block.unit_records());
+        let hold = is_known || self.all_hold_in_parallel(block.unit_records(), is_wanted)?;
         if hold {
             self.bodies.lock().insert(body, ());
         }
-        hold
+        Some(hold)
     }
 
     /// The indices, ascending, of the units whose signatures do not all hold.
@@ -158,7 +166,7 @@ mod tests {
             let bundle = crate::testing::bundle(keys, &[8, 9], 0, kestrel_ledger::Deadline::NONE);
             let whole = Vec::from_iter(bundle.iter().map(|it| it.1));
             let signatures = Signatures::new(ChainId([0; 32]));
-            assert!(signatures.all_hold_in_parallel(&whole.repeat(400)));
+            assert_eq!(signatures.all_hold_in_parallel(&whole.repeat(400), || true), Some(true));
             let mut dearer = whole.clone();
             dearer[0].amount += 1;
             for forged in [&whole[..1], &whole[..2], &whole[1..], &whole[2..], &dearer] {
@@ -172,21 +180,37 @@ mod tests {
     fn a_good_block_vouches_for_no_other_signatures() {
         let (signatures, mut transfers) = (Signatures::new(CHAIN), payments(4));
         let header = Committee::new(4, 60, Hash::EMPTY).genesis().block().header().clone();
-        assert!(signatures.hold_in(&Block::seal(header.clone(), transfers.clone())));
+        assert_eq!(
+            signatures.hold_in(&Block::seal(header.clone(), transfers.clone()), || true),
+            Some(true)
+        );
         transfers[1].signature.0[0] ^= 1;
         let forged = Block::seal(header, transfers);
-        assert!(!signatures.hold_in(&forged) && !signatures.hold_in(&forged));
+        assert!(
+            signatures.hold_in(&forged, || true) == Some(false)
+                && signatures.hold_in(&forged, || true) == Some(false)
+        );
+    }
+
+    #[test]
+    fn a_check_that_is_not_wanted_when_its_turn_comes_is_not_made_and_vouches_for_nothing() {
+        let (signatures, mut transfers) = (Signatures::new(CHAIN), payments(4));
+        transfers[1].amount += 1;
+        let header = Committee::new(4, 60, Hash::EMPTY).genesis().block().header().clone();
+        let forged = Block::seal(header, transfers);
+        assert_eq!(signatures.hold_in(&forged, || !signatures.all_cores.is_locked()), None);
+        assert_eq!(signatures.hold_in(&forged, || true), Some(false));
     }
 
     #[test]
     fn one_forgery_anywhere_spoils_a_block() {
         let transfers = payments(3001);
-        assert!(Signatures::new(CHAIN).all_hold_in_parallel(&transfers));
-        assert!(Signatures::new(CHAIN).all_hold_in_parallel(&[]));
+        assert_eq!(Signatures::new(CHAIN).all_hold_in_parallel(&transfers, || true), Some(true));
+        assert_eq!(Signatures::new(CHAIN).all_hold_in_parallel(&[], || true), Some(true));
         for place in [0, 1500, 3000] {
             let mut forged = transfers.clone();
             forged[place].amount += 1;
-            assert!(!Signatures::new(CHAIN).all_hold_in_parallel(&forged));
+            assert_eq!(Signatures::new(CHAIN).all_hold_in_parallel(&forged, || true), Some(false));
         }
     }
 }

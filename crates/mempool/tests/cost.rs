@@ -63,7 +63,7 @@ async fn cost_of_a_block() {
             let chosen = Vec::from_iter(slices.iter().zip(&parents).flat_map(select));
             note("select", began);
             let began = Instant::now();
-            assert!(chosen.len() == size && mempool.all_signed(&chosen));
+            assert!(chosen.len() == size && mempool.all_signed(&chosen, || true) == Some(true));
             note("all_signed, all held", began);
             state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::testing::FREE)
                 .unwrap()
@@ -71,7 +71,7 @@ async fn cost_of_a_block() {
                 .to_fragment();
             let block = Block::seal(chain.step().block.header().clone(), chosen);
             let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
-            assert!(stranger.all_signed(block.records()));
+            assert_eq!(stranger.all_signed(block.records(), || true), Some(true));
             note("all_signed, none held", began);
             // Each block is built while its parent is not final yet.
             for parent in std::mem::replace(&mut pending, vec![Arc::new(block)]) {
