@@ -227,7 +227,7 @@ impl State {
         let read = async {
             let mut is_done = false;
             while !is_done {
-                self.nears(block.height()).await;
+                self.reach(block.height().saturating_sub(BARE_LAG + 1)).await;
                 let (state, keys) = (self.clone(), self.keys_of(block).await);
                 // The execution will wait for this read, so it must not end with the parent's.
                 is_done = finished(tokio::spawn(async move { state.read_ahead(keys).await })).await;
@@ -276,16 +276,6 @@ impl State {
             self.read_ahead(self.keys_of(block).await).await;
         }
         Ok(self.store.bare(height, state_root))
-    }
-
-    /// Whether this node must execute many final blocks before it can vote, and needs its cores for those.
-    pub fn is_replaying(&self) -> bool {
-        self.lag() > BARE_LAG && self.store.is_complete() && !self.backlog.is_full()
-    }
-
-    /// Returns once the head is so near that work on the block at `height` may begin.
-    pub async fn nears(&self, height: u64) {
-        self.reach(height.saturating_sub(BARE_LAG + 1)).await;
     }
 
     /// Whether `block` has not been executed, and will not be.
