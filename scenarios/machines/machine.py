@@ -8,7 +8,7 @@ the first state, one for each site of full validators. The validators follow: th
 then the blank ones, which share the lab's site. Give those four machines eight cores, and set
 delays and bandwidth yourself. Copy the folder that pack.sh fills to all, and run these steps:
 
-    seed       on the first four. The state takes about 150 s. On slow links, run it on all
+    seed       on the first four. The state takes 150 s. On slow links, run `seed alone` on all
     prepare    on all, once the validators' machines are up: up to 200 s
     go T       on all, with a Unix time at least 15 s ahead
     resume T   on those that have lost power. The plan's power cut only stops the node: cut the
@@ -110,18 +110,20 @@ class Machine:
         if not os.path.exists("bin"):
             subprocess.run(["tar", "xJf", HERE / "programs.tar.xz"], check=True)
 
-    def seed(self) -> None:
+    def seed(self, *alone: str) -> None:
         self._unpack()
         Path("../making").touch()
-        self._start("make")
-        self._start("serve")
+        self._start("make", *alone)
+        if not alone:
+            self._start("serve")
 
-    def make(self) -> None:
+    def make(self, *alone: str) -> None:
         began = time.time()
         if not os.path.exists(FIRST):
             self._testnet("unused", "--only 0")
         Path(WHOLE).unlink(missing_ok=True)
-        sh(f"rm -rf unused; tar cf {TAR} -C .. first && touch {WHOLE}")
+        archive = "true" if alone else f"tar cf {TAR} -C .. first"
+        sh(f"rm -rf unused; {archive} && touch {WHOLE}")
         print(f"the first state took {time.time() - began:.0f} s")
 
     def serve(self) -> None:
