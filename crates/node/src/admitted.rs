@@ -33,6 +33,8 @@ pub fn is_marked(home: &Path) -> bool {
 /// A file that is half written, or wrong, leaves the list as it was. Only a restart opens a node.
 pub async fn follow(home: PathBuf, network: Network, mut listed: Option<HashSet<[u8; 32]>>) {
     let (is_configured, mut complaint) = (listed.is_some(), None);
+    // It is written only once, or it would come back between its deletion and the restart.
+    let mut is_noted = is_marked(&home);
     loop {
         tokio::time::sleep(PERIOD).await;
         let home = home.clone();
@@ -40,7 +42,8 @@ pub async fn follow(home: PathBuf, network: Network, mut listed: Option<HashSet<
             listed.get_or_insert_default();
             let home = home.clone();
             // If that fails, it is tried again in a second.
-            blocking(move || is_marked(&home) || durable::replace(&home, MARK, &[]).is_ok()).await;
+            is_noted =
+                is_noted || blocking(move || durable::replace(&home, MARK, &[])).await.is_ok();
         }
         let problem =
             match (blocking(move || read_config(&home)).await.map(|it| keys(&it)), &listed) {

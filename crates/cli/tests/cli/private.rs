@@ -96,4 +96,15 @@ fn a_validator_without_the_setting_closes_itself_for_good_and_then_follows_its_l
     refuses(&fleet);
     fleet.set(3, "admitted", Some(&format!("[{:?}]", key.trim())));
     eventually(|| fleet.height(4) > 0);
+
+    // Its operator opens it again. It reads its config twice before it is restarted.
+    let mark = fleet.shell.path("net/node3/private");
+    fs::remove_file(&mark).unwrap();
+    for (keys, news) in [(Some("[]"), "has changed keys=0"), (None, "has closed itself")] {
+        let count = |fleet: &Fleet| fleet.shell.read("net/node3.log").matches(news).count();
+        let before = count(&fleet);
+        fleet.set(3, "admitted", keys);
+        eventually(|| count(&fleet) > before);
+    }
+    assert!(!mark.exists(), "the deleted file has come back");
 }
