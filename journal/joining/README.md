@@ -24,6 +24,7 @@
 - [Late votes where packets are lost](lost-packets.md). The next leader is fed as soon as its parent's transfers are known.
 - [Peers that lure](luring-peers.md). A joiner treats a peer's claim to be idle as no better than the median claim.
 - [One core, in the order of urgency](one-core.md). A node runs its work on separate threads by urgency: votes first, then answers, then storing, then background work.
+- [A block's paths take up the fill's window](one-window.md). The paths that a joiner has asked for count against the window of its fill, the download of the rest of the state.
 - [A connection for queries, and the time left](query-lane.md). Queries and the fill's probes use a third connection to each peer, so a query's reply never waits behind a witness.
 - [The refill after a jump](refill.md). A node that has jumped to a newer root repairs its old state by sending a compact digest of its old leaves.
 - [A validator does not lead while it fills](resting-while-filling.md). In a set of over 20, a validator gives up its turns to lead for as long as its state is incomplete, if 2f others are there and complete.

@@ -46,6 +46,7 @@
 - [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.
 - [The whole test run after streaming, QUIC and the new mempool](the-gate-after-streaming.md). The last runs of `cargo xtask test` before these changes failed in one fault scenario each.
 - [Thin links, far peers and odd hosts, once more](thin-links-and-odd-hosts.md). At `c8264d46`, a far joiner was on duty within 3.8 s in ten joins, and a paused one within 8.1 s in five.
+- [Upgrades from each earlier build, and the scripts of old bugs](upgrades-and-old-bugs.md). A loaded network of `728ee5cb` upgrades one node at a time while its old clients go on paying, and no old bug has come back.
 - [The verdicts on each promise, from `59d6e77` to `385e602`](verdicts.md). The 46 promises as they were first listed, and every check of them up to `385e602`.
 - [What limits the peak](what-limits-the-peak.md). Offered 50,000 transfers a second, six virtual cores carry 26,000 to 28,000 with a joiner.
 - [Where the time goes at full size](where-the-time-goes.md). Before we choose what to speed up, and after each big change, we run the main job on separate machines, and `kestrel-lab table` says where its time went.

@@ -16,6 +16,7 @@
 - [One failed write left a follower with a hole that it did not report](bug-failed-write-of-a-block.md). A block whose write had failed counted as held while it was in memory, and then left the memory unnoticed.
 - [A file of another fork overruled the headers](bug-file-of-a-fork-overruled-the-headers.md). A node whose newest file of blocks came from an abandoned fork served those blocks until a peer exposed them.
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
+- [A full disk could prove no old block, and so deleted none](bug-full-disk-proved-no-old-block.md). True headers that find no room now stay in memory until there is some, so a node compares its old blocks with the archives and deletes them.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
 - [An incomplete node could not free its full disk](bug-incomplete-node-on-a-full-disk.md). `history_blocks` freed nothing on such a node, so it exited at each start.

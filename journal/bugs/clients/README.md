@@ -10,6 +10,7 @@
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
+- [A cancel that a refounding had voided was still vouched for](bug-cancel-that-a-refounding-voided.md). On a new chain that lacks a cancel's block, `kestrel cancel` now cancels again, and until then `send` says that the payment is open.
 - [Chromium kept a `gone` for ever](bug-chromium-kept-a-gone.md). One 410 from a pruned node answered every later request for that block, from the cache.
 - [Amounts with one meaning were refused](bug-clear-amounts-were-refused.md). Payrolls and genesis files refused `750.0`, `1 507` and `7.50E+02`.
 - [Clients shared one part of the limits behind nginx](bug-clients-shared-a-part-behind-nginx.md). Addresses that differ only in the first byte counted as one, as did all of IPv6.

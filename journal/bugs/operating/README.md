@@ -46,6 +46,7 @@
 - [A snapshot of an abandoned history was blamed on the build](bug-foreign-snapshot-blamed-the-build.md). The node ended with "final block 2 is invalid here", and advised checking its build.
 - [Two founders could share an address](bug-founders-shared-an-address.md). `kestrel genesis` now refuses two candidates that name the same host and port.
 - [Founders with another limit or protocol were never told](bug-founders-with-other-settings.md). Genesis files that differed only in `block_limit` or `protocol` had one chain id, and nothing said why their validators did not meet.
+- [`safe-to-stop` overlooked that another validator needed the leaver's lease](bug-gate-overlooked-a-lease.md). A validator now reports a link only while the peer answers its questions, so the gate stays shut beside a liar that shuns one other validator.
 - [`kestrel validator` used only one of its nodes](bug-governing-through-one-node.md). Changes, `list` and `checkpoint` went through whichever node answered first.
 - [Half a restore passed for a whole state](bug-half-a-restore-called-sound.md). A killed restore could leave a sealed state without half of its accounts, which `db verify` called sound and `db snapshot` copied.
 - [After half a restore, a command deleted another disk](bug-half-restore-deleted-another-disk.md). If an old disk was mounted after a restore had been cut short, `db set-aside` deleted its state and blocks.
