@@ -83,6 +83,9 @@ Taking a half last without a bound let one half draw ahead. This is the most tha
 
 **All four miss that scenario's limit of 6 s,** so it was missed before. We suspect the second turn of a small outbox, which is still fed its half however far ahead that is, and did not trace it.
 
+The mempool's model shows the same with seven nodes, 300 transfers a second and a halt of 40 s, once clients send again. Under limits of 600, 1,000 and 1,600, the figure is 3.2, 2.9 and 3.0 s without their copies, and 7.9, 3.4 and 2.1 with them.
+If blocks also end by time, it is 14.5, 7.0 and 3.7 s. The first of those is the expected failure `behind_a_backlog_no_payment_waits_6_s_longer_than_those_sent_with_it`.
+
 ## The lab's copies
 
 The lab's clients sent again whatever had waited five blocks, 60,000 a second among 22 machines. They now first ask the node, and believe it for 32 blocks, as the shipped clients do that have one address.

@@ -91,7 +91,7 @@ four first blocks waited 320 to 610 ms for their pieces without it, and 290 to 4
 In both of those runs, **one join fell on an epoch's last block, and saw no proposal of the new epoch for 3 s.** We did not trace that. And a wiped validator that started just as the chain came to need it first voted after 7 to 8 s.
 
 Among 22 machines of four cores at the peak, `ce5c5aee` still had 7% of the joiners' votes late, nearly all for paths. Over half of those were on the blocks [after a failed turn](../bugs/joining/bug-thin-link-beside-faulty-leaders.md).
-A next step for the first blocks is for relays to send a validator the pieces of the present and the coming turn when it connects. It must then keep more than 15 early messages of a peer, since a relay sends each piece only once.
+Relays that hand a validator its missed pieces [were tried later](first-blocks.md), and that entry follows up both leads.
 
 | To vote in the view that is open at the start | Why not |
 |---|---|

@@ -65,7 +65,7 @@ The price is that the move comes three and a half round trips after the dial. A 
 
 ## The window
 
-`quic/window.rs` has the rule. A fixed window of 2 MB, which halves at a loss of a tenth, had been 75% slower than BBR on 50 Mbit/s in an earlier experiment.
+`quic/window.rs` has the rule, whose cuts [now end with their burst](../bugs/network/bug-quic-window-only-shrank.md). A fixed window of 2 MB, which halves at a loss of a tenth, had been 75% slower than BBR on 50 Mbit/s in an earlier experiment.
 So this one also follows delay. In its test, a sender fills 95% or more of links of 5 to 500 Mbit/s, at up to 3% of loss.
 
 - With a queue of 100 ms it overflows nothing, and packets wait 20 to 65 ms.
