@@ -127,10 +127,13 @@ impl Congestion {
         if flights.backlog as f64 >= room || flights.chunks >= MAX_IN_FLIGHT {
             return false;
         }
-        if flights.on_network >= FULL * self.window {
-            self.last_full = Some((now, flights.on_network));
+        // Paths help to make the window full, or it would never grow where some are always on their way.
+        let left = self.window_beside(paths);
+        let taken = (self.window - left).max(0.0);
+        if flights.on_network >= FULL * (self.window - taken) {
+            self.last_full = Some((now, flights.on_network + taken));
         }
-        flights.bytes < self.window_beside(paths) && self.paced_until(now).is_none()
+        flights.bytes < left && self.paced_until(now).is_none()
     }
 
     /// By how many levels to split a chunk of so many bytes, if it is too large for the link. A peer
