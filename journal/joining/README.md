@@ -17,6 +17,7 @@
 - [Measuring the link's queue with probes](fill-probes.md). The fill, a joiner's background download, limits its requests in flight (its window) by the queue on its link.
 - [The fill under pressure, on both sides](fill-under-pressure.md). Votes that only wait for paths leave the fill a third of the idle time, and take the link from it while they wait.
 - [The fill](fill.md). The fill, which downloads the rest of the state in the background, keeps no record of its progress.
+- [A joiner's first blocks](first-blocks.md). A joiner goes on asking peers for blocks until consensus has had one of its own, and it guesses from its first answers which block it may not vote on.
 - [A herd of validators](herds.md). When many validators join at once (a herd), each reply says how much its server has been sending.
 - [A wiped validator keeps its checkpoint, and a new one needs one word](joining-an-old-chain.md). A node writes its own checkpoint to `trust/` as well as to `data/`, so a wipe no longer stops it on a chain that is older than the trusting period.
 - [Keeping all that was verified](keeping-verified-state.md). A node never drops verified state to save disk space or CPU time.

@@ -7,6 +7,7 @@
 - [Where a full node's time goes at the peak](a-full-node-at-the-peak.md). Behind a backlog a leader keeps three batches being read, and takes none after its deadline.
 - [The redesign against `385e602`](against-385e602.md). At the real size, payments during a join are final in 0.95 s at the median, where they took 1.4 to 2.7 s.
 - [Attacking protocol 3](attacking-protocol-3.md). An independent tester (a model) found no fault in the protocol's bytes or in the node, and seven in the command and the Rust client.
+- [Attacking saved transfers, and five other changes](attacking-saved-transfers-and-five-other-changes.md). An independent tester (a model) found two small faults in the changes up to `e3f946db`, and no loss, wrong answer, double payment, halt or crash.
 - [Attacking shared reads, the pacing of paths and the feeding of leaders](attacking-shared-reads.md). A call to a leader that carried nothing is followed by a pause, even if the outbox has more.
 - [Skipped blocks and flat paths, attacked](attacking-skips-and-flat-paths.md). No node gave a wrong answer or voted for a wrong root.
 - [Attacking the archives, and the store's direct writes](attacking-the-archives.md). An independent tester (a model) found that the gates counted archives which were dead.

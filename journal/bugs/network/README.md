@@ -30,6 +30,7 @@
 - [Overload was blamed on the MTU](bug-overload-blamed-on-the-mtu.md). An overloaded peer passes for a path that drops large packets.
 - [A wrong clock cost a validator its passes for a minute](bug-pass-outlasted-a-wrong-clock.md). A pass is signed anew when the clock jumps, and one that does not fit the clock is looked at again.
 - [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.
+- [QUIC's window only shrank beside the fill](bug-quic-window-only-shrank.md). A cut for delay now ends with its burst, and one for loss wears off.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
 - [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.
 - [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.
