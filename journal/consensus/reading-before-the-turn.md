@@ -1,7 +1,7 @@
 # A leader reads before its turn, also while it votes
 
 - **Decision.** A complete node reads what it has been sent for its turn at once, two batches at a time, and no longer only when no block is being worked on. The cut goes by what a leader has chosen, and not by what it has taken.
-- **Main figure.** Behind a halt at the real size, twelve blocks on four cores carried 40,500 transfers a second, against 33,600, in one trial each. At the peak on four cores the gain was a tenth, and beside a needed joiner there was none.
+- **Main figure.** **No gain is shown.** Trials behind a halt and at the peak on four cores gained a fifth and a tenth. But [the final form](#the-final-form-in-whole-runs) drained 39,100 a second against 38,400 and 38,800, and less in three runs on a busy host.
 - **Status.** Current. **All four targets are still missed.** What stands in the way is [CPU time](#what-stands-in-the-way), and only a little of it is waiting.
 
 Code: `crates/node/src/choosing.rs`. No message changed.
@@ -54,6 +54,19 @@ It had [been sent](feeding-the-next-leader.md) 14,000 to 27,000 transfers before
 
 In the trials the joiner read early too, and beside it full leaders' blocks fell from 42,000 or 48,000 to 39,000. We suspect the paths that they served it. So the decision leaves incomplete nodes as they were, and a small batch waits for the end of the node's own turn.
 
+## The final form, in whole runs
+
+`1402c26b`, with a switch for the old behaviour, on another machine without AVX-512. The scenario was `join-after-a-halt.toml`, with the halt from height 20 and shorter windows.
+
+| | Drained a second | The cores waited for their host, s |
+|---|--:|--:|
+| As it was | 38,800; 38,400 | 2; 4 |
+| The decision | **29,400; 31,200** | 63; 154 |
+| The decision, with the fill's earlier window | 39,100; **36,000** | 4; 36 |
+
+The joiner was on duty after 1.3 to 2.1 s in all six, with no late vote. The drain follows the host's wait, and the one quiet run gained 1%. So these runs neither confirm the trial nor rule out a loss.
+The old behaviour itself drained more here than in the trial's twelve blocks, so that fifth may have been chance. The change stays for large sets, where one leader's reading holds up many idle voters. **That is reasoned, and not measured.**
+
 ## The serial time
 
 The aim was [4 µs of a turn for each transfer](leaders-turn.md). **It is missed, and we changed nothing for it,** since it binds in none of these runs.
@@ -79,7 +92,7 @@ From the batches' gathered paths it took 12 ms, and from groups of 256 under an 
 | Target | µs a transfer that it leaves, with no idle time | Taken, with the filler | So at most | Carried |
 |---|--:|--:|--:|--:|
 | `peak-on-four-cores`, 49,000 | 82 | 102 | 39,000 | 35,900 |
-| `join-after-a-halt`, 52,000 | 77 | about 82 | 49,000 | 40,500 |
+| `join-after-a-halt`, 52,000 | 77 | about 82 | 49,000 | 39,100 |
 | `peak` with one node killed, 47,500 | 126 | about 100 | 60,000 | 44,000 to 47,600 |
 | `surge`, 98,000 | 82 | 85 [in an earlier run](feeding-the-next-leader.md#a-bug-no-block-was-full-under-protocol-3), and the filler's | under 94,000 | see below |
 
@@ -102,6 +115,6 @@ Signatures are 21 of those, in three of the columns. The API's part is inflated,
 
 - **That the three misses had one cause, and that it was waiting.** On four cores at the peak the nodes are 78 to 94% busy.
 - That the rule for the size, or the joiner's small blocks, held the needed chain back. The joiner's blocks were the larger ones.
-- That more reading ahead would gain more.
+- That more reading ahead would gain more, and that twelve blocks could show a gain.
 
 No test fails without either change. They alter only how much a turn holds, and the node's tests have no leader whose reads can be held.
