@@ -1,8 +1,8 @@
 # A block's paths take up the fill's window
 
 - **Decision.** The paths that a joiner has asked for count against the window of its *fill*, the download of the rest of the state. They never wait for it. This replaces the rule that took three quarters of the window while a block waited under pressure.
-- **Main figure.** At 50,000 transfers a second on a gigabit, nine in ten of a joiner's votes on large blocks took under 580 to 630 ms, where they had taken 710 to 850. The fill was no slower.
-- **Status.** Current. It does nothing for [a join's first blocks](#the-first-blocks), which come before the fill.
+- **Main figure.** At 50,000 transfers a second on a gigabit, nine in ten of a joiner's votes on large blocks took under 580 to 630 ms, where they had taken 710 to 850. The fill had 34 to 51 MB a second, against 32 to 47.
+- **Status.** Current. It does nothing for [a join's first blocks](#the-first-blocks), which come before the fill. So duty within 3 s is still missed at the peak when a join begins at the worst moment.
 
 Code: `crates/sync/src/fill/congestion.rs` and `crates/sync/src/peers/pace.rs`.
 
@@ -33,7 +33,7 @@ A path counts with the bytes that its peer's have lately had. Whatever is owed, 
 
 ## At the peak
 
-Four validators with 1.5 billion computed accounts, six cores each, on an idle machine without AVX-512. It was one build with switches, one seed, and the rows ran in turn.
+Four validators with 1.5 billion computed accounts, six cores each, on an idle machine without AVX-512. It was one build with switches, one seed, and the rows ran in turn. We did not record whether the lab found the cores idle enough to pin the nodes.
 **`peak.toml` was changed:** the load rises from height 8, the joiner runs for 5 s, is wiped, and joins again for 42 s, and no node is killed. *Large* blocks have 45,000 transfers or more. Each run has 32 to 41, and carried 49,600 to 50,000 a second.
 
 | Paths count | QUIC's cuts | Votes on large blocks, ms: half; 90% | Their wait for paths | Cuts at the servers | A second's longest queue, ms: half; 90% | The fill's window, MB | Fill, MB a second | The slowest vote after the first blocks, ms |
@@ -50,6 +50,22 @@ Four validators with 1.5 billion computed accounts, six cores each, on an idle m
 The rows whose cuts end with the burst also had a trial in which relays hand their pieces to a validator that connects. **The old rule had no late vote after the first blocks in two of its three runs,** so these short runs show more slack, and not a share of late votes.
 Cold queries took 84 to 104 ms at the median before, and 77 to 84 now.
 
+## Behind a halt
+
+`join-after-a-halt.toml`, with the halt from height 20, 35 s of draining and a last window of 3 s. The nodes had four cores and no AVX-512. It was `1402c26b` with switches, one of which turns [a leader's early reads](../consensus/reading-before-the-turn.md) off.
+
+| Paths count | Early reads | Duty, s | Votes, ms: half; 99% | Calls to the farthest server, ms: half; 90% | Fill, MB a second | Drained a second | The cores waited for their host, s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| No | On | 2.10 | 263; 534 | 211; 270 | 80 | 39,100 | 4 |
+| No | On | 1.67 | 284; 693 | 222; 294 | 78 | 36,000 | 36 |
+| Once | On | 1.78 | 236; 480 | 172; 194 | 74 | 29,400 | 63, with the making of the state |
+| Once | On | 1.72 | 263; 716 | 180; 195 | 70 | 31,200 | 154 |
+| Once | Off | 1.50 | 232; 549 | 170; 222 | 80 | 38,800 | 2 |
+| Once | Off | 1.30 | 250; 520 | 176; 190 | 80 | 38,400 | 4 |
+
+**All six failed the limit of 52,000 a second,** and the third row also that on its short last window. The two slowest drains had both changes, and also the busiest host. We did not tell those causes apart.
+No vote was late under either rule, so [the 11.7 s of `69ff37e8`](../runs/joins-at-the-peak.md#with-shared-reads-and-protocol-3) did not come back, and these runs do not show what ended it. Only two blocks in all had 45,000 transfers, so they say nothing of full ones.
+
 ## Calm chains and thin links
 
 Real nodes shared four cores of a busy machine, with 20 million accounts. The joins took 30 s, and the two rules ran in turn.
@@ -58,6 +74,8 @@ Real nodes shared four cores of a busy machine, with 20 million accounts. The jo
 |---|--:|--:|--:|--:|
 | 1,500 transfers a second on 100 Mbit/s, a tenth of `real.toml` | 8.6, 8.8, 9.0 | 8.8, 8.9, 8.9 | 215, 214, 209 | 194, 190, 196 |
 | 600 on 20 Mbit/s | 1.4, 1.4 | 1.4, 1.4 | 208, 479 | 224, 212 |
+
+`real.toml` itself was not run for this entry. These builds lacked the least window of one chunk, as did those at the peak.
 
 In the simulated test, ten slices take four fifths of a link of 10 MB a second. The slowest took 307 ms before, and 173 now. In the second after them, the fill had 1.4 MB before, and 9.8 now.
 
@@ -68,3 +86,20 @@ In the simulated test, ten slices take four fifths of a link of 10 MB a second. 
 - Our first test asked for all paths at once. They then pass a queue in the same time under either rule. The harm needs paths that keep coming.
 
 ## The first blocks
+
+The sixteen joins at the peak fell into two kinds, by the moment of their start. The fill takes no part in either.
+
+| The first block that it may vote on is proposed after | Joins | Result |
+|---|--:|---|
+| 1.7 to 1.9 s | 8 | Each voted on it in time, 2.2 to 2.6 s after its start |
+| 1.0 or 1.1 s | 8 | **None did.** In the order of the table above, duty took 3.01, 2.90, **never, 4.86, 5.70, 4.02, 4.57** and 2.62 s |
+
+So the runs with the new rule had the worse duty, mostly by blocks that came before their fill began. The first slices of such an early block leave while the joiner is still connecting. Then one of two things happened:
+
+- **In three joins the block did not come for 1.8 s or more,** and its child waited for it. That fits a fault that [has since been mended](first-blocks.md).
+- **In three its pieces came 0.4 to 0.7 s after the proposal.** The joiner then fetched all of its paths, too late for a vote and in front of the next block's. In two of them the next vote was late or missing too.
+
+In the other two its vote took 1,074 and 1,262 ms, and the next was on time.
+
+`0672326b`, which the next commit reverts, leaves that first block unexecuted if a quorum has voted already and its size rules out a timely vote. It should cap duty at the second block, which is about 2.7 s.
+[At 20,000 a second it showed no gain](first-blocks.md#runs), since such blocks hardly trigger it. It was not run at the peak, and we found no way to force its case in a test. It is the next thing to try there.
