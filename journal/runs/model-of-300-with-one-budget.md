@@ -23,3 +23,9 @@ The backlog was still there at the end, falling by about 5,000 a second.
 where the host has 224 at that slowdown, and one view failed. The shorter leases add some of that work, since each node asks 100 questions a second where it asked 40. Run this window again with time slowed 12 times, beside a build with the old rate.
 
 The run took 124 GB, where that one took 108. It will soon not fit such a machine.
+
+## The join again, with time slowed 12 times
+
+**The median's miss was the host's.** One run of `join.toml` at `fae65c84`, with the same seed and the short leases, had half of the joiners on duty after 2.3 s, and 89 within 5.5 s. So we did not run the old rate.
+**It still failed:** ten had no eight votes in a row on time within its 16 s. The three of those that we saw took 0.56 to 0.85 s for a typical vote, where full nodes took 0.24, so we take them for the slowest modelled machines on full blocks.
+[Real machines](outages-on-300-machines.md#duty) then showed such a tail. The run took 119 GB. We lost the rest of its report, and with it the figure for what the host added. The burst and the crash were not run again.

@@ -3,7 +3,7 @@
 - **Decision.** The runs at 15,000 a second are ready for 300 machines, with large packets. The peak is not, until [large blocks and starved leaders](#what-must-be-fixed-before-300) are dealt with.
 - **Main figure.** At 15,000 a second, the last of seven joiners was on duty after 2.2 to 3.7 s in three runs, with an MTU of 60,000. The one without AVX-512 met every limit. With 1,500, one took 15 s.
   **All five runs at 50,000 a second failed.** Eight cores carried that load and four 39,000, but joiners' paths come late for blocks of over 40,000.
-- **Status.** Current.
+- **Status.** Current. [The runs of 300](outages-on-300-machines.md) followed.
 
 ## The question
 

@@ -4,7 +4,7 @@
 - **Main figure.** At `e7d7796b` the last of 99 joiners among 300 was on duty after 40 s, where the hardware needs 1.2. Payments took 16 s before the join, and the backlog never drained.
   The average machine was a third idle. The chain waited for a few starved ones, and for leaders that ran out of time.
   Among 22, `11646296` took 15 s where that build took 4.4, on slower and more starved machines. It carried 23,000 transfers a second there. [In turn on one set of machines](#both-builds-on-one-set), it took 3.2 s and that build 4.9.
-- **Status.** Current. [The newest tables among 22](shared-reads-on-22-machines.md) are in an entry of their own.
+- **Status.** Current. The newest tables, [among 22](shared-reads-on-22-machines.md) and [among 300](outages-on-300-machines.md), are in entries of their own.
 
 ## The question
 
@@ -239,4 +239,4 @@ Among 300, adding the machines cost 86 core-hours, spreading the state 66, the r
 
 **A second run on the same machines takes under 5 minutes and 8 core-hours,** and is the only fair way to compare two builds: a set's processors are a matter of chance.
 Go on from step 3 with the second pack, which takes 20 s, or 40 with `--data`. The first record's parts can be copied while the second run warms up. The three machines that made the state can go after step 3.
-With an MTU of 1,500, run `seed` on every machine in place of spreading the state. That took 130 to 295 s on four cores.
+With an MTU of 1,500, run `seed alone` on every machine in place of spreading the state. That took 130 to 295 s on four cores.
