@@ -83,6 +83,7 @@ In the simulated test, ten slices take four fifths of a link of 10 MB a second. 
 
 - We expected to pay for the votes with the fill's rate. But a fill that meets no queue keeps its window, and uses the gaps between blocks.
 - The first form could leave the fill no window at all before its first chunk, since its least share is learned from chunks. We found that by reading, and it has a test.
+- We took the window to grow between blocks. With far peers some paths are always on their way, and [it never grew](../runs/attacking-the-fills-window.md#the-window-never-grew). Paths now help to make it full. The figures above are from before that.
 - Our first test asked for all paths at once. They then pass a queue in the same time under either rule. The harm needs paths that keep coming.
 
 ## The first blocks
