@@ -61,6 +61,16 @@ that was seen to fail. **A kept seed keeps its plan, and may lose its timing.** 
 
 The simulator itself broke once: tokio asks whether a socket that it did not make blocks, and was told that it does.
 
+## A switch of protocol is forced
+
+The test of seed 2 asks for a final bundle on a chain that began with protocol 2. It passed at `fae65c84`, and had no bundle at `ff1869b5`.
+The product was not at fault. The first try of the switch went to a node that was wiped 4 s later and stayed down, and the run ended at 35 s,
+before the second try. A release build of `fae65c84` had no bundle with that seed either: its switch was set for height 40, and the run ended at 33.
+
+Now such a run repeats its last storm, less the changes of the set, until a bundle is final. It breaks `switches` if that takes over 600 s.
+Waiting in a calm would have been simpler, but the switch would then meet no fault. Seed 2 repeats its storm once, and the switch is accepted with one
+validator wiped and another syncing slowly. All 16 such seeds below 64 pass with four validators, each with 1 to 118 bundles.
+
 ## Planted bugs
 
 Twelve of [the planted bugs](../../mutants/README.md) were built into one program, each behind a switch. Each was given seeds

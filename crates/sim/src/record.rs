@@ -167,6 +167,12 @@ impl Record {
         self.blocks.values().rev().any(|it| it.transfers.last().is_some_and(Transfer::is_note))
     }
 
+    /// How many bundles the blocks have that were read.
+    pub fn bundles(&self) -> usize {
+        let is_last_row = |it: &&Transfer| !it.is_note() && it.tail[63] == 0xff && it.tail[24] > 0;
+        self.blocks.values().flat_map(|it| &it.transfers).filter(is_last_row).count()
+    }
+
     /// Whether pages of the node's disk have ever been harmed.
     pub fn has_damage(&self, node: usize) -> bool {
         self.losses_of(node).any(|loss| loss.what == Loss::Pages)

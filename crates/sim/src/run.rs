@@ -10,16 +10,18 @@ use crate::{
     faults,
     judge::{Ledger, judge},
     payers::Payers,
-    plan::Plan,
+    plan::{Plan, Step},
     population::FIRST_BALANCE,
     progress,
-    record::{Breach, Transfer},
+    record::Breach,
     scheduler::{now, simulate, sleep, unless},
     world::World,
 };
 
 /// A calm is measured from this time on, when the chain has begun.
 const START_OF_CALM: Duration = Duration::from_secs(10);
+/// For how long storms are repeated for a switch of protocol. That is ten tries or more.
+const SWITCH_WITHIN: Duration = Duration::from_secs(600);
 
 /// How a run went.
 pub struct Verdict {
@@ -74,7 +76,27 @@ async fn storms(world: &World, payers: &Payers<'_>) -> Result<(), Breach> {
         let blocks = 2 + if changes_the_set { world.plan.epoch_blocks } else { 0 };
         progress::recover(world, payers, blocks).await?;
     }
+    storms_until_switched(world, payers).await?;
     progress::audit(world).await
+}
+
+/// Repeats the last storm until a chain that began with protocol 2 has switched and a bundle is final.
+async fn storms_until_switched(world: &World, payers: &Payers<'_>) -> Result<(), Breach> {
+    if world.genesis["protocol"] != 2 || world.plan.calm.is_some() {
+        return Ok(());
+    }
+    let (began, last) = (now(), world.plan.storms.last().into_iter().flatten());
+    let mut steps: Vec<Step> = last.filter(|it| !it.fault.changes_the_set()).cloned().collect();
+    while world.record.borrow().bundles() == 0 {
+        if now() > began + SWITCH_WITHIN {
+            let evidence = format!("{SWITCH_WITHIN:?} after {began:.1?}, no bundle is final");
+            return Err(Breach { promise: "switches", evidence });
+        }
+        steps.iter_mut().for_each(|step| step.seed = step.seed.wrapping_add(1));
+        faults::storm(world, payers, &steps).await;
+        progress::recover(world, payers, 2).await?;
+    }
+    Ok(())
 }
 
 /// Returns how many blocks became final after the start, and how many syncs all nodes made meanwhile.
@@ -98,13 +120,12 @@ fn verdict(world: &World, in_calm: Option<[usize; 2]>) -> Verdict {
     let mut genesis = Ledger::new(addresses, FIRST_BALANCE, plan.fees);
     genesis.chain_id = parse(&world.genesis["chain_id"]);
     genesis.has_trailers = world.genesis["protocol"] == 3;
-    let is_last_row = |it: &&Transfer| !it.is_note() && it.tail[63] == 0xff && it.tail[24] > 0;
     Verdict {
         breaches: judge(&record, genesis, nodes - (nodes - 1) / 3),
         nodes,
         time: now(),
         blocks: record.blocks.len(),
-        bundles: record.blocks.values().flat_map(|it| &it.transfers).filter(is_last_row).count(),
+        bundles: record.bundles(),
         votes: record.votes.len(),
         answers: record.answers.len(),
         in_calm,
