@@ -4,12 +4,13 @@
 //! Only whole paths are sure to lead to those that the store has logged, since it cannot look them up.
 //! What the fill has set out to fetch counts as held: it comes as it was before the block, and fits the new
 //! head only below those paths. The fill sets out for nothing more until the head has moved.
+//! Nor does it store a top until then: that can make older state count again, to which those paths do not lead.
 
 use std::sync::Arc;
 
 use kestrel_store::{Error, Store, Version};
 use kestrel_trie::{Fragment, Hole, Key, LoosePaths, Paths, Position};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedRwLockWriteGuard, oneshot};
 use tokio::time::timeout_at;
 
 use crate::command::{Command, Reach};
@@ -21,7 +22,10 @@ use crate::wire::{Extent, top_of};
 
 /// Keep it until the head has moved. Until then nothing is stored that its paths do not lead to.
 #[must_use = "the fill goes on when this is dropped"]
-pub struct Skipping(#[expect(dead_code, reason = "its drop is the signal")] oneshot::Sender<()>);
+pub struct Skipping {
+    _ended: oneshot::Sender<()>,
+    _no_tops: OwnedRwLockWriteGuard<()>,
+}
 
 impl Load {
     /// For a version that is the head's child by a change of the sorted `keys`. `None` unless peers deliver all.
@@ -32,6 +36,9 @@ impl Load {
         let ((reply, reach), (skipping, ended)) = (oneshot::channel(), oneshot::channel());
         let _ = self.commands.send(Command::Skip { height: self.version.height(), reply, ended });
         let Ok(Ok(reach)) = timeout_at(self.deadline, reach).await else { return Ok(None) };
+        let no_tops = timeout_at(self.deadline, self.shared.storing_tops.clone().write_owned());
+        let Ok(no_tops) = no_tops.await else { return Ok(None) };
+        let skipping = Skipping { _ended: skipping, _no_tops: no_tops };
         let (store, root) = (self.shared.store.clone(), self.version.root());
         let local = self.shared.local.clone();
         let sorted = move || {
@@ -48,7 +55,7 @@ impl Load {
         let Some(pieces) = whole.zip(tops).map(<[_; 2]>::from) else { return Ok(None) };
         let fragments =
             move || pieces.iter().flatten().flat_map(LoosePaths::fragments).map(Arc::new).collect();
-        Ok(Some((self.shared.pool(Priority::Witness).run(fragments).await, Skipping(skipping))))
+        Ok(Some((self.shared.pool(Priority::Witness).run(fragments).await, skipping)))
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use kestrel_store::Store;
 use kestrel_work::{Background, Job, Room, Urgency};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 
 use crate::Unavailable;
 use crate::allowances::{Allowances, Asker, ColdKeys};
@@ -31,6 +32,8 @@ pub(crate) struct Shared {
     pub turns: Background,
     pub fill: Arc<Job>,
     pub imports: Imports,
+    /// The fill reads it while it stores a top, and a [skip](crate::changes) writes it. It is fair, so they take turns.
+    pub storing_tops: Arc<RwLock<()>>,
     pub lists: Lists,
     pub room: Room,
     pub is_released: AtomicBool,
@@ -54,6 +57,7 @@ impl Shared {
             ahead: Pool::start("sync-ahead", config.threads, threads, Urgency::Answer)?,
             workers,
             imports: Imports::default(),
+            storing_tops: Arc::default(),
             lists: Lists::default(),
             room: Room::default(),
             is_released: false.into(),

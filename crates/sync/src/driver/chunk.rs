@@ -141,6 +141,10 @@ impl<T: Transport> Job<T> {
                 Ok(Stored { rest, leaves })
             }))
         };
+        let _no_skip = match want {
+            Want::Levels(_) => Some(self.remote.shared.storing_tops.clone().read_owned().await),
+            _ => None,
+        };
         self.on_worker(cpu_time, keep).await.map_err(|(failure, guess)| {
             self.guess = guess;
             failure

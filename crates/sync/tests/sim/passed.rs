@@ -176,6 +176,35 @@ fn what_queries_fetch_during_a_skip_is_not_first_counted_and_then_lost() {
 }
 
 #[test]
+fn nor_is_older_state_that_a_top_of_the_fill_makes_count_again() {
+    simulate(async {
+        let world = world(50_000, 0.0);
+        let (disk, missed) = (world.chain.first_state(), world.chain.grow(100));
+        let joiner = world.start(world.net.hosts(), disk, config(1, true));
+        joiner.store.jump(missed.height, missed.root).unwrap();
+        joiner.syncer.release_fill();
+        while joiner.syncer.stats().fill.sent == 0 {
+            sleep(millis(1)).await;
+        }
+        let block = world.chain.grow(100);
+        let child = joiner.store.bare(block.height, block.root);
+        let changes = joiner.syncer.changes(&child, sorted(&block), Instant::now() + SECOND);
+        assert_eq!(joiner.syncer.stats().fill.received, 0);
+        let (paths, skipping) = changes.await.unwrap();
+        sleep(SECOND).await;
+        assert!(joiner.syncer.stats().fill.received > 0, "the top has not come");
+        let held = joiner.store.progress();
+        joiner.store.jump_with(block.height, block.root, paths).unwrap();
+        let left = joiner.store.progress();
+        assert!(left >= held, "it went from {held} to {left}");
+
+        drop(skipping);
+        sleep(millis(10)).await;
+        assert!(joiner.store.progress() > left, "the top was not stored after the skip");
+    });
+}
+
+#[test]
 fn nor_is_what_the_log_of_paths_has() {
     simulate(async {
         let world = world(50_000, 0.0);
