@@ -6,6 +6,7 @@ use futures::FutureExt;
 use kestrel_chain::{Folders, verify_archive};
 use kestrel_disk::{Disk, MemoryDisk};
 use kestrel_ledger::{Action, Checkpoint, testing};
+use tempfile::TempDir;
 
 use crate::{
     history::holds_all,
@@ -99,6 +100,20 @@ async fn one_damaged_byte_in_the_handovers_costs_nothing_and_is_repaired() {
     eventually(async || is_sound()).await;
 }
 
+/// A copy of a stopped node's files but for its checkpoints, which name the set as the handovers do.
+/// To delete them is not enough: a write that began before the stop can still put them there.
+fn without_checkpoints(dir: &Path) -> Arc<TempDir> {
+    let copy = TempDir::new().unwrap();
+    for file in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        if !file.file_name().to_string_lossy().starts_with("checkpoint")
+            && let Err(error) = fs::copy(file.path(), copy.path().join(file.file_name()))
+        {
+            assert!(!file.path().exists(), "{error}");
+        }
+    }
+    Arc::new(copy)
+}
+
 /// Three founders lose both copies, and know of a block more than the fourth, which has them.
 async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
     let mut world = World::new();
@@ -106,13 +121,9 @@ async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
     world.grow(3);
     let mut disks = Vec::new();
     for index in 0..3 {
-        let dir = world.start_full(FOLLOWER + index).await.stop();
+        let dir = without_checkpoints(world.start_full(FOLLOWER + index).await.stop().path());
         for copy in ["handovers-v1", "handovers-copy-v1"] {
             flip(&dir.path().join(copy), 70);
-        }
-        // These name the set too.
-        for copy in ["checkpoint.json", "checkpoint-copy", "checkpoint-copy2"] {
-            let _ = fs::remove_file(dir.path().join(copy));
         }
         if were_blank {
             fs::write(dir.path().join("blank"), "").unwrap();

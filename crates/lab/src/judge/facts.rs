@@ -77,6 +77,8 @@ pub struct Said {
     pub state_root: Option<Hash>,
     pub complete: bool,
     pub fill: f64,
+    /// Its store is open, and holds less than the whole state.
+    pub has_holes: bool,
     pub seconds_left: Option<f64>,
     pub received: u64,
     pub sent: u64,
@@ -143,6 +145,7 @@ impl Facts {
                     state_root: status.state_root.filter(|_| self.nodes[node].honest),
                     complete: status.complete,
                     fill: status.fill,
+                    has_holes: status.height.is_some() && !status.opening && status.fill < 1.0,
                     seconds_left: status.fill_seconds_left,
                     received: status.bytes_received,
                     sent: status.bytes_sent,

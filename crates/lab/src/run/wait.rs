@@ -11,7 +11,7 @@ use crate::{
     judge::{Facts, Progress, Uptime, uptimes},
     lab::Lab,
     record::Time,
-    scenario::{Milestone, Node, Scenario, Wait},
+    scenario::{Action, Milestone, Node, Scenario, Wait},
 };
 
 const DEFAULT_TIMEOUT_S: Time = 240.0;
@@ -117,6 +117,16 @@ fn has_merged(facts: &Facts, node: Node) -> bool {
     facts.nodes[node].usage.last().is_some_and(|(_, usage)| usage.merged_bytes > 0)
 }
 
+/// Whether a node has had holes since it last started. A roll mends them with no byte for the fill,
+/// and the fill can mend a few between two statuses, so either sign counts.
+fn has_lacked_state(facts: &Facts, node: Node) -> bool {
+    let start = (facts.steps.iter())
+        .rfind(|(_, it)| matches!(it.step.action, Action::Start(_)) && it.nodes.contains(&node));
+    let started = start.map_or(0.0, |(at, _)| *at);
+    let mut since = facts.nodes[node].statuses.iter().rev().take_while(|(at, _)| *at >= started);
+    since.any(|(_, said)| said.has_holes || said.filled > 0)
+}
+
 fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bool {
     let open = uptimes.iter().rfind(|uptime| uptime.node == node && uptime.until.is_none());
     let Some(progress) = open.map(|uptime| Progress::of(facts, uptime)) else {
@@ -125,9 +135,8 @@ fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bo
             facts.nodes[node].statuses.last().filter(|_| wait.until == Some(Milestone::Complete));
         return uptimes.iter().all(|it| it.node != node) && said.is_some_and(|(_, it)| it.complete);
     };
-    let has_fetched = progress.statuses.last().is_some_and(|(_, said)| said.filled > 0);
     wait.fill.is_none_or(|share| progress.fill() >= share)
-        && (!wait.repaired || (has_fetched && progress.complete().is_some()))
+        && (!wait.repaired || (has_lacked_state(facts, node) && progress.complete().is_some()))
         && wait.until.is_none_or(|milestone| match milestone {
             Milestone::Working => progress.is_working(),
             Milestone::Duty => progress.duty().is_some(),
