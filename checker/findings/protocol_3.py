@@ -1,8 +1,9 @@
 """Attacks protocol 3 on real processes: `protocol_3.py SCENARIO FOLDER NEW OLD [SEED]`.
 
-SCENARIO is storm, switch, payers, users or flood, and FOLDER is new. NEW is a build with the
-feature `adversary`, and OLD that of 728ee5cb. Run it in a network namespace of its own. Every block
-is executed again by `tests/model3.py`, which shares no code with the node.
+SCENARIO is storm, switch, payers, users, flood, backdating, peers or wallet, and FOLDER is new. NEW
+is a build with the feature `adversary`, and OLD that of 728ee5cb. Run it in a network namespace of
+its own. Except in wallet, every block is executed again by `tests/model3.py`, which shares no code
+with the node.
 """
 
 import collections
@@ -10,7 +11,10 @@ import csv
 import http.client
 import http.server
 import io
+import itertools
 import json
+import multiprocessing
+import multiprocessing.synchronize
 import os
 import random
 import re
@@ -1087,6 +1091,292 @@ def flood():
     )
     chain.go()
     say(chain.statement(m.H(b"probe")))
+
+
+def events(node: int, counts: collections.Counter[tuple[object, ...]]) -> None:
+    """Counts a node's abstentions and votes from now on."""
+
+    def read() -> None:
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            for line in opener.open(url(node) + "/v1/events"):
+                if line.startswith(b"data:") and (it := json.loads(line[5:]))["type"] != "final":
+                    counts[node, it.get("step") or it.get("reason") or it["type"]] += 1
+                    if it.get("step") == "notarize":
+                        notarized[node].add((it["height"], it["block"]))
+
+    threading.Thread(target=read, daemon=True).start()
+
+
+notarized: dict[int, set[tuple[int, str]]] = collections.defaultdict(set)
+
+
+def backdating() -> None:
+    """OLD is a build with backdating-leader.patch, which the nodes in LIARS run."""
+    liars = [int(it) for it in os.environ.get("LIARS", "2")]
+    honest, payers = [n for n in range(4) if n not in liars], KEYS[:20] + shared()
+    found({it.address: 10**6 for it in payers})
+    for n in range(4):
+        start(n, *(("--misbehave false_stamp", OLD) if n in liars else ()))
+    ready(*range(4))
+    counts: collections.Counter[tuple[object, ...]] = collections.Counter()
+    for n in range(4):
+        events(n, counts)
+    sent, ends = [], time.time() + SPAN
+
+    def nonce(payer: m.Key) -> int:
+        return int(call(0, f"/v1/accounts/{payer.address.hex()}?stale=true")[1]["nonce"])
+
+    def offer(payer: m.Key, first: int, last_height: int) -> list[m.Record]:
+        """Funded, well signed and a minute late, so that only a backdated block can take it."""
+        rows = [(m.H(b"shop"), 5, b"")] * random.choice([1, 2, 16])
+        unit = m.bundle(CHAIN, payer, first, rows, last_height, int(time.time()) - 60)
+        for n in liars:
+            counts["offered", call(n, "/v1/bundles", m.join(unit))[1].get("accepted")] += 1
+        sent.append(unit)
+        return unit
+
+    for round in itertools.count():
+        if time.time() > ends:
+            break
+        # Each round lasts a turn of every leader. In every other one the heights race or have passed.
+        slack, now = [range(8, 12), range(-1, 5)][round % 2], height()
+        batch = [(it, offer(it, nonce(it), now + random.choice(slack))) for it in payers]
+        until(lambda now=now: height() >= now + 5, "a turn of each leader")
+        # A rival uses each nonce that is left, so that the liar can make valid blocks again.
+        for payer, unit in batch:
+            rival = m.bundle(CHAIN, payer, unit[0].nonce, [(m.H(b"rival"), 1, b"")])
+            call((honest or liars)[0], "/v1/bundles", m.join(rival))
+        until(lambda batch=batch: all(nonce(a) > b[0].nonce for a, b in batch), "the rivals")
+    chain, margins, finals, backdated = Replay(), collections.Counter(), set(), 0
+    chain.go()
+    for at in range(1, chain.height + 1):
+        finals.add(call(0, f"/v1/blocks/{at}")[1]["hash"])
+        backdated += chain.stamps[at] / 1000 < BEGAN - 100
+    for unit in sent:
+        if paid := chain.units.get(m.name_of(unit)):
+            margins[m.terms_of(unit[0]).last_height - paid[0]] += 1
+    check(min(margins, default=1) == 0, "none was final at exactly its last height")
+    # The liar's log names each height at which it has put a bundle past its last one into a block.
+    logs = "".join(Path(f"node{n}.log").read_text() for n in liars)
+    tried = set(re.findall(r"PAST_HEIGHT (\d+)", logs))
+    check(len(tried) >= 3 and backdated >= 3, "too little was tried")
+    for n in honest:
+        lost = {it for it in notarized[n] if it[0] <= chain.height and it[1] not in finals}
+        check(not lost, "node", n, "voted for a block that is not final", lost)
+    say(chain.height, "blocks,", backdated, "backdated;", len(tried), "proposed past a height")
+    say(len(sent), "late bundles; final, by blocks to spare:", sorted(margins.items()))
+    say(sorted(counts.items(), key=str))
+
+
+def peers() -> None:
+    """Sixteen addresses call every node's state port, as peers do, with bundles that cannot apply."""
+    rich, treasury, payers = KEYS[58], m.Policy(2, KEYS[:3], KEYS[:2]), KEYS[20:52]
+    found({it.address: 10**9 for it in [rich, treasury, KEYS[57], KEYS[59], *payers]})
+    for n in range(5):
+        start(n)
+    ready(*range(5))
+    stranger, forger = m.Policy(2, KEYS[3:6], KEYS[3:5]), m.Key("forger")
+    stranger.address, forger.address = treasury.address, rich.address
+    short, poor = m.Policy(2, KEYS[:3], KEYS[:1] * 2), m.Policy(16, KEYS[:16], KEYS[:16])
+    bin = m.H(b"junk")
+
+    def unit(payer: m.Key, rows: int = 2, **terms: int) -> list[m.Record]:
+        return m.bundle(CHAIN, payer, 0, [(bin, 1, b"")] * rows, salt=os.urandom(8), **terms)
+
+    kinds = {
+        "stray seals": lambda: unit(treasury)[2:],
+        "stray trailer": lambda: m.trailer(height() + 2, 0, [0] * 600),
+        "no seals": lambda: unit(rich)[:2],
+        "a seal short": lambda: unit(treasury)[:-1],
+        "another's seal": lambda: unit(rich)[:2] + unit(rich)[2:],
+        "shuffled": lambda: unit(treasury)[::-1],
+        "17 payments": lambda: unit(rich, 17),
+        "wrong policy": lambda: unit(stranger),
+        "one signer twice": lambda: unit(short),
+        "forged": lambda: unit(forger),
+        "past its height": lambda: unit(rich, last_height=1),
+        "past its second": lambda: unit(rich, last_second=1),
+        "unfunded, 16 of 16": lambda: unit(poor),
+    }
+    stock = {name: [make() for _ in range(120)] for name, make in kinds.items()}
+    counts: collections.Counter[tuple[object, ...]] = collections.Counter()
+    votes: collections.Counter[tuple[object, ...]] = collections.Counter()
+    waits: list[float] = []
+    delays: list[float] = []
+
+    def hand(node: int, service: str, records: list[m.Record], name: str) -> None:
+        turn = m.u64(m.NEVER) * 2 + bytes(4) if service == "mempool" else b""
+        headers = {"version": "attack 1 1000 1", "network": CHAIN.hex(), "lane": "urgent"}
+        headers["instance"] = str(random.getrandbits(63))
+        reply = sp.run(
+            ["curl", "-sf", "-m5", "--noproxy", "*", "--http2-prior-knowledge"]
+            + ["--interface", f"127.0.1.{random.randrange(1, 17)}", "--data-binary", "@-"]
+            + [f"-Hkestrel-{key}: {value}" for key, value in headers.items()]
+            + [f"http://127.0.0.1:{20002 + 3 * node}/{service}"],
+            input=turn + b"\0" + m.varint(len(records)) + m.join(records),
+            capture_output=True,
+            check=False,
+        )
+        taken = reply.stdout[1:3] if service == "mempool" else reply.stdout
+        counts[
+            service, "failed" if reply.returncode else "taken" if any(taken) else "answered"
+        ] += 1
+        counts[name,] += len(records)
+
+    def junk() -> None:
+        name, service = random.choice(list(kinds)), random.choice(["mempool", "adopt", "carry"])
+        units = random.sample(stock[name], random.choice([1, 3, 6] + [120] * (service != "adopt")))
+        if random.random() < 0.5:
+            # Funded and well signed neighbours get it past the sample. They never come due.
+            far = random.randrange(2**32, 2**33)
+            units = units[:2] + [KEYS[57].pay(CHAIN, bin, 1, far + it) for it in range(12)]
+            random.shuffle(units)
+        hand(random.randrange(5), service, [it for unit in units for it in unit], name)
+
+    nonces: collections.Counter[bytes] = collections.Counter()
+
+    def pay(spoils: bool) -> None:
+        """An honest bundle. Before it, every leader gets its payments with a spoilt seal."""
+        payer = payers[len(delays) % len(payers)]
+        good = m.bundle(CHAIN, payer, nonces[payer.address], [(m.H(b"shop"), 1, b"")] * 2)
+        nonces[payer.address] += 2
+        for n in range(4 * spoils):
+            for bad in (good[:2], [*good[:2], good[2]._replace(tail=bytes(64))]):
+                hand(n, "mempool", bad, "an honest one, spoilt")
+        began, fate = time.time(), f"/v1/transfers/{m.name_of(good).hex()}?wait_ms=5000"
+        check(call(4, "/v1/bundles", m.join(good))[1].get("accepted") == 1, "an honest one refused")
+        until(lambda: call(4, fate)[1].get("status") == "final", "an honest bundle", 20)
+        delays.append(round(time.time() - began, 1))
+
+    # The calls are well made: a good bundle that comes only this way is paid.
+    for payer, service in zip(payers, ["mempool", "adopt", "carry"]):
+        good = m.bundle(CHAIN, payer, 0, [(m.H(b"shop"), 1, b"")] * 2)
+        nonces[payer.address] += 2
+        hand(0, service, good, "good")
+        fate = f"/v1/transfers/{m.name_of(good).hex()}"
+        until(lambda fate=fate: call(0, fate)[1].get("status") == "final", service, 12)
+    for n in range(4):
+        events(n, votes)
+    threads = [probe(59, waits)]
+    while len(delays) < 10:
+        pay(False)
+    say("before: the command", waits, "bundles", delays)
+    calm, first, began = len(waits), height(), time.time()
+    threads += [loop(junk, 0) for _ in range(4)]
+    while time.time() < began + SPAN:
+        pay(True)
+    say(height() - first, "blocks in", round(time.time() - began, 1), "s", dict(votes))
+    say("in the flood: the command", sorted(waits[calm:]), "bundles", sorted(delays[10:]))
+    check({it[1] for it in votes} == {"proposal", "notarize", "finalize"}, "a turn was lost")
+    stop.set()
+    [it.join() for it in threads]
+    say(dict(counts))
+    (chain := Replay()).go()
+    check(all(it[2].to != bin for it in chain.rows), "junk is final")
+
+
+def payroll_worker(index: int, rate: float, ends: "multiprocessing.synchronize.Event") -> None:
+    """Sends bundles of 16 payments, a tenth of them to one busy account, while the node keeps up."""
+    payers = [m.Key(f"payer {index} {it}") for it in range(960)]
+    rng, busy = random.Random(index), m.H(b"busy")
+    others = [m.H(b"idle %d" % it) for it in range(600)] + [it.address for it in payers]
+    rows = [(busy if rng.random() < 0.1 else rng.choice(others), 1, b"") for _ in range(1 << 16)]
+    for turn in itertools.count():
+        began, units = time.time(), []
+        for payer in payers[turn % 4 :: 4]:
+            at = rng.randrange(len(rows) - 16)
+            units += m.bundle(CHAIN, payer, turn // 4 * 16, rows[at : at + 16])
+        while status(index).get("pending_transfers", 0) > 3 * rate or (
+            call(index, "/v1/bundles", m.join(units))[0] != 202
+        ):
+            if ends.wait(0.1):
+                return
+        if ends.wait(max(0, began + 240 * 16 / rate - time.time())):
+            return
+
+
+def wallet() -> None:
+    """Times statements after SPAN blocks of about RATE payments, or once FOLDER/enough exists.
+
+    The follower with the index keeps its home at the new path DISK, if that is set.
+    """
+    payers = [m.Key(f"payer {index} {it}") for index in range(3) for it in range(960)]
+    balances = {it.address: 10**12 for it in [*payers, KEYS[0]]}
+    found(balances, flags="--index --blank 1 --block-limit 65535 --history-blocks 60")
+    config = Path("net/node4/config.toml")
+    config.write_text(re.sub(r"(?m)^history_blocks.*$", "", config.read_text()))
+    if disk := os.environ.get("DISK"):
+        os.symlink(shutil.move("net/node4", disk), "net/node4")
+    for n in (0, 1, 2, 4):
+        start(n)
+    ready(0, 1, 2, 4)
+    ends, rate = multiprocessing.Event(), int(os.environ.get("RATE", 50_000)) / 3
+    workers = [
+        multiprocessing.Process(target=payroll_worker, args=(it, rate, ends), daemon=True)
+        for it in range(3)
+    ]
+    for it in workers:
+        it.start()
+
+    def account(address: bytes) -> dict[str, str]:
+        return call(0, f"/v1/accounts/{address.hex()}?stale=true")[1]
+
+    # The wallet gets one payment for each block, whose amount is its number.
+    purse, count, last = m.H(b"wallet"), 0, 0
+    while last < SPAN and not Path("enough").exists():
+        if (now := height()) > last:
+            body = m.join(KEYS[0].pay(CHAIN, purse, count + 1, count))
+            count += call(0, "/v1/transfers", body)[0] == 202
+            if now // 60 > last // 60:
+                say("height", now, "follower", height(4), "fees", call(0, "/v1/fees")[1])
+            last = now
+        time.sleep(0.05)
+
+    def timed(node: int, address: bytes, rows: int, flags: str = "", cold: bool = False) -> None:
+        took = []
+        for _ in range(5):
+            for path in Path("net/node4/data").rglob("*") if cold else ():
+                with contextlib.suppress(OSError), open(path) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            # A node polls twice a second at most, so a command waits for the last one's poll.
+            time.sleep(0 if flags else random.random())
+            began = time.time()
+            line = f"statement {kes(address)} --last {rows} --csv --api {url(node)} {flags}"
+            code, out, err = run(line, kill=20)
+            took.append(round(1000 * (time.time() - began)))
+            got = list(csv.DictReader(io.StringIO(out)))
+            check(code == 0 and len(got) == rows, line, code, len(got), err)
+            if address == purse and got:
+                amounts = [int(it["credit"]) for it in got]
+                check(amounts == list(range(amounts[0], amounts[0] + rows)), "amounts")
+                check(int(got[-1]["balance"]) == sum(range(amounts[-1] + 1)), "balance")
+        blocks = len({it["height"] for it in got})
+        say(f"node {node} {flags} cold={cold}: {rows} rows in {blocks} blocks, ms", took)
+        if not reports:
+            reports.append(err), say(err)
+
+    reports: list[str] = []
+    most = min(1000, count - 10)
+    say("under load")
+    for rows in (min(50, most), most):
+        timed(4, purse, rows, "--stale")
+    ends.set()
+    for it in workers:
+        it.join()
+    until(lambda: not any(status(n)["pending_transfers"] for n in range(3)), "the backlog")
+    until(lambda: height(4) >= height(), "the follower")
+    say(sum(int(account(it.address)["nonce"]) for it in payers), "payments in", height(), "blocks")
+    say(
+        sp.run(["du", "-md2", "net/node4/data"], capture_output=True, text=True, check=False).stdout
+    )
+    start(3, "--fill off")
+    ready(3)
+    for node, flags, cold in itertools.product((3, 4), ("--stale", ""), (True, False)):
+        for rows in (min(50, most), most):
+            timed(node, purse, rows, flags, cold)
+        say("complete:", status(node)["complete"])
+    for rows in (50, 1000):
+        timed(3, m.H(b"busy"), rows, "--stale", True)
 
 
 try:
