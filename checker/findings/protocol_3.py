@@ -8,6 +8,7 @@ with the node.
 
 import collections
 import csv
+import functools
 import http.client
 import http.server
 import io
@@ -1101,13 +1102,12 @@ def events(node: int, counts: collections.Counter[tuple[object, ...]]) -> None:
             for line in opener.open(url(node) + "/v1/events"):
                 if line.startswith(b"data:") and (it := json.loads(line[5:]))["type"] != "final":
                     counts[node, it.get("step") or it.get("reason") or it["type"]] += 1
-                    if it.get("step") == "notarize":
-                        notarized[node].add((it["height"], it["block"]))
+                    views[node, it.get("step") or it.get("reason")].add((it["epoch"], it["view"]))
 
     threading.Thread(target=read, daemon=True).start()
 
 
-notarized: dict[int, set[tuple[int, str]]] = collections.defaultdict(set)
+views: dict[tuple[int, str], set[tuple[int, int]]] = collections.defaultdict(set)
 
 
 def backdating() -> None:
@@ -1126,50 +1126,47 @@ def backdating() -> None:
     def nonce(payer: m.Key) -> int:
         return int(call(0, f"/v1/accounts/{payer.address.hex()}?stale=true")[1]["nonce"])
 
-    def offer(payer: m.Key, first: int, last_height: int) -> list[m.Record]:
-        """Funded, well signed and a minute late, so that only a backdated block can take it."""
-        rows = [(m.H(b"shop"), 5, b"")] * random.choice([1, 2, 16])
-        unit = m.bundle(CHAIN, payer, first, rows, last_height, int(time.time()) - 60)
-        for n in liars:
-            counts["offered", call(n, "/v1/bundles", m.join(unit))[1].get("accepted")] += 1
-        sent.append(unit)
-        return unit
+    def offer(slack: int, batch: list[tuple[m.Key, list[m.Record]]]) -> bool:
+        """Funded, well signed and a minute late. The liar takes them after a block of its own."""
+        last = height(liars[0]) + slack, int(time.time()) - 60
+        rows = [[(m.H(b"shop"), 5, b"")] * random.choice([1, 2, 16]) for _ in payers]
+        batch[:] = [(a, m.bundle(CHAIN, a, b, c, *last)) for a, b, c in zip(payers, nonces, rows)]
+        reply = call(liars[0], "/v1/bundles", b"".join(m.join(it) for _, it in batch))[1]
+        return bool(reply.get("accepted"))
 
-    for round in itertools.count():
+    # The liar's next turn is about four blocks later, so the heights race with it.
+    for slack in itertools.cycle([4, -1, 3, 5, 2, 4, 6]):
         if time.time() > ends:
             break
-        # Each round lasts a turn of every leader. In every other one the heights race or have passed.
-        slack, now = [range(8, 12), range(-1, 5)][round % 2], height()
-        batch = [(it, offer(it, nonce(it), now + random.choice(slack))) for it in payers]
+        nonces, batch = list(map(nonce, payers)), []
+        until(functools.partial(offer, slack, batch), "a backdated block")
+        sent, now = sent + [it for _, it in batch], height()
         until(lambda now=now: height() >= now + 5, "a turn of each leader")
         # A rival uses each nonce that is left, so that the liar can make valid blocks again.
         for payer, unit in batch:
             rival = m.bundle(CHAIN, payer, unit[0].nonce, [(m.H(b"rival"), 1, b"")])
             call((honest or liars)[0], "/v1/bundles", m.join(rival))
         until(lambda batch=batch: all(nonce(a) > b[0].nonce for a, b in batch), "the rivals")
-    chain, margins, finals, backdated = Replay(), collections.Counter(), set(), 0
+    chain, margins = Replay(), collections.Counter()
     chain.go()
-    for at in range(1, chain.height + 1):
-        finals.add(call(0, f"/v1/blocks/{at}")[1]["hash"])
-        backdated += chain.stamps[at] / 1000 < BEGAN - 100
+    backdated = sum(it / 1000 < BEGAN - 100 for it in chain.stamps.values())
     for unit in sent:
         if paid := chain.units.get(m.name_of(unit)):
             margins[m.terms_of(unit[0]).last_height - paid[0]] += 1
     check(min(margins, default=1) == 0, "none was final at exactly its last height")
-    # The liar's log names each height at which it has put a bundle past its last one into a block.
+    # The liar logs each height at which it has proposed a bundle that was past its last one.
     logs = "".join(Path(f"node{n}.log").read_text() for n in liars)
     tried = set(re.findall(r"PAST_HEIGHT (\d+)", logs))
     check(len(tried) >= 3 and backdated >= 3, "too little was tried")
-    for n in honest:
-        lost = {it for it in notarized[n] if it[0] <= chain.height and it[1] not in finals}
-        check(not lost, "node", n, "voted for a block that is not final", lost)
+    refused = set().union(*(views[n, "its last height has passed"] for n in honest))
+    check(not any(views[n, "notarize"] & refused for n in honest), "a vote for a refused block")
     say(chain.height, "blocks,", backdated, "backdated;", len(tried), "proposed past a height")
     say(len(sent), "late bundles; final, by blocks to spare:", sorted(margins.items()))
     say(sorted(counts.items(), key=str))
 
 
 def peers() -> None:
-    """Sixteen addresses call every node's state port, as peers do, with bundles that cannot apply."""
+    """Sixteen addresses call each node's state port, as peers do, with bundles that are junk."""
     rich, treasury, payers = KEYS[58], m.Policy(2, KEYS[:3], KEYS[:2]), KEYS[20:52]
     found({it.address: 10**9 for it in [rich, treasury, KEYS[57], KEYS[59], *payers]})
     for n in range(5):
@@ -1276,7 +1273,7 @@ def peers() -> None:
 
 
 def payroll_worker(index: int, rate: float, ends: "multiprocessing.synchronize.Event") -> None:
-    """Sends bundles of 16 payments, a tenth of them to one busy account, while the node keeps up."""
+    """Sends bundles of 16 payments, a tenth of them to one account, while the node keeps up."""
     payers = [m.Key(f"payer {index} {it}") for it in range(960)]
     rng, busy = random.Random(index), m.H(b"busy")
     others = [m.H(b"idle %d" % it) for it in range(600)] + [it.address for it in payers]

@@ -29,7 +29,7 @@ Three of these are one mistake: a proof or a promise began one step after the th
 
 ## What is left
 
-- Junk bundles from a peer, full blocks, and a changing set were not tried on real nodes.
+- Junk bundles from a peer, full blocks, and a changing set were not tried on real nodes. The first two, and many backdated blocks, [came later](four-last-targets.md).
 - The adversary's `two_blocks` had come to make two empty blocks. Now one has payments, except among colluders.
 - A named payment that was never signed cannot be cancelled, since a mistyped name would pass for one.
 - `kestrel transfer` with the id of a trailer's note calls honest nodes liars, and exits with 75.
