@@ -28,7 +28,7 @@ Liars cannot keep a validator from signing. The honest are a quorum, and a proce
 
 ## Finding the twin
 
-Tenure alone is silent, and twins can split the peers so that neither signs. So each process leaves [a signed note](../../docs/network.md#the-service-twins) with four other validators every second. One that learns of a twin which is
+Tenure alone is silent, and twins can split the peers so that neither signs. So each process leaves [a signed note](../network/state-sockets.md#the-messages-of-the-small-services-at-fae65c84) with four other validators every second. One that learns of a twin which is
 signing, or was until the chain halted, leaves the mesh. Only the key's signature on a nonce of the last 3 s counts.
 
 `promote` is then no more than an ordinary start of consensus that falls back to the standby if it meets such a twin. The request is a file in `data/`, so the file system decides who may make it.
@@ -131,7 +131,7 @@ A restart in the same home waits for no lease. But a validator forgets those tha
 [helps nobody to begin signing](../bugs/consensus/bug-restarted-peer-forgot-its-lease.md). A halted chain that needs it waits for that long.
 Until an epoch after the switch to protocol 3, that is 12.1 s among 300, since `728ee5cb` [counts on longer leases](leases-of-one-length.md).
 
-Such processes also [find each other](../../docs/network.md#the-service-twins), and both then raise `key_in_use_elsewhere`. The one that was not signing leaves the mesh. It comes
+Such processes also [find each other](../network/state-sockets.md#the-messages-of-the-small-services-at-fae65c84), and both then raise `key_in_use_elsewhere`. The one that was not signing leaves the mesh. It comes
 back 3 s after the other has ended, unless it is [a standby](../../docs/runbook.md#keep-a-standby) or has a lower [term](../../docs/consensus.md#terms). One that has been unable to sign for 8 s gives way too, unless it is on the mesh and the chain has halted. If enough others are signing, it then does so after half a minute.
 
 Once a second, each process with a validator's key leaves a note with the next four members of the set, and gets those of

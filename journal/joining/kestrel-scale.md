@@ -168,6 +168,6 @@ Few disks hold 1.5 billion accounts once for each node. There are three ways to 
 - **`scenarios/kestrel-scale.toml`** builds the full nodes with the feature `filler`, which [computes their accounts](kestrel-scale.md)
   when they are read. The joiner runs the default build. It needs 30 idle cores, 63 GB of memory and 50 GB of disk, and merging adds 17 MB a block for each full node. To hash the state only once, fix
   `--seed` and add `--filler-file=PATH` to `testnet_args`. A default build treats computed files as lost.
-- **`kestrel-lab bench state --real-size --dir DIR`** [measures the store alone](../../docs/benchmarks.md#the-store), and needs 70 GB of disk. It applies
+- **`kestrel-lab bench state --real-size --dir DIR`** [measures the store alone](../runs/benchmarks-until-fae65c84.md#the-store), and needs 70 GB of disk. It applies
   blocks to a full store, reopens and serves that with nothing cached, and then fills an empty one beside a block a second. Its `to_root` figures run from a block's keys to its
   root, and its `commit_cpu` figures include the later syncs and merges.

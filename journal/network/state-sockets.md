@@ -67,3 +67,41 @@ mean.
 
 Taking the nearest 16 peers would send a whole site to the same ones, and would need a dial to everyone first. So peers
 are picked at random. Distance matters only gradually, through the choice of which peer to drop at each rotation.
+
+## The messages of the small services, at `fae65c84`
+
+**The service `foundation`.**
+
+A node believes no head from before its checkpoint, so while it has no later one it [asks that set for its handover](../bugs/consensus/bug-checkpoint-above-all-blocks.md).
+The request is that block's height (8) and a nonce (32). The reply is the digest of the member's newest block if that has this height, or else zeros (32), then 1 if it has
+lost its disk and 0 if not, and a signature (64). It is empty if the member has a later block.
+
+**The service `offer`.**
+
+During a halt, a validator that nobody polls calls all others with an empty request. One that may not vote yet replies with a nonce, and gets an attestation on it in a second request.
+
+**The service `kept`.**
+
+It says what a node [counts as a copy of](../../docs/runbook.md#what-counts-as-a-copy). The request is two bytes, each 1 if the caller wants the state, or the archive, read back from the disk.
+The server does that in the background, and then rests for as long as it took.
+
+The reply is the node's mesh key (32), its `history_blocks` (8), whether it holds the whole state (1), and how many milliseconds ago its latest readings of the state and the archive began (8 each).
+All bits are set for "none", and all but the lowest for a node that drops only what is archived. Two lists of at most 1,024 ranges follow: the blocks that it has synced and is set to keep, and the headers.
+
+**The service `founding`.**
+
+The request is a nonce of up to 32 bytes. The reply, in JSON, is the `protocol` and `block_limit` of the server's genesis, which the chain id leaves out, and a signature.
+A node logs an error if validators have other values, and exits with 1 if a quorum has the same other ones.
+
+**The service `twins`.**
+
+Once a second, each process with a validator's key leaves a note with the next four members of the set, and gets those of
+other processes with that key. A note is JSON, which the mesh key signs with the chain id under `kestrel/twin/v1`. It counts only if it repeats a random number that the reader sent within 3 s,
+so the four can hide a twin, but cannot invent one.
+
+**The service `participation`.**
+
+Validators tell each other on the mesh whether they are signing and complete, and try each other's state ports. A follower asks up to 15 validators what they have heard, and goes by the majority.
+
+The request is empty. The reply is the node's mesh key. If it knows the rest at first hand, the digest of the newest set follows, and a byte
+for each member with the bits 1 connected to this node, 2 signing, 4 complete and 8 closed.

@@ -38,7 +38,7 @@ None of the rejected ones was built, so they have no figures.
 
 ## Figures
 
-[The benchmarks](../../docs/benchmarks.md#backups) have the times. At 100 million accounts, with a load average of about 40 on 32 cores:
+[The benchmarks](../runs/benchmarks-until-fae65c84.md#backups) have the times. At 100 million accounts, with a load average of about 40 on 32 cores:
 
 | | CPU | Where it goes |
 |---|--:|---|

@@ -21,6 +21,7 @@
 - [The benchmarks as they stood at `6fd42fcf`](benchmarks-at-6fd42fcf.md). This was the page of benchmarks before the redesign had run on separate machines.
 - [Earlier benchmarks](benchmarks-earlier.md). These are the oldest runs.
 - [Benchmarks from the first release to `385e602`](benchmarks-until-385e602.md). Every kind of run up to `385e602`, with its conditions and its failures.
+- [Benchmarks until `fae65c84`](benchmarks-until-fae65c84.md). This is the page of benchmarks as it stood at `fae65c84`, with figures from many commits.
 - [Checking the faster node from outside](checking-the-faster-node.md). At `11ea8831` every promise held in every run from outside, also on a chain of `385e602` with empty accounts and an account fee.
 - [Checking the last build from outside](checking-the-last-build.md). At `159e75fc` no run from outside had a wrong answer, a fork, a double payment or lost data.
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
@@ -37,6 +38,7 @@
 - [The model of 300 validators, after streaming](model-of-300-after-streaming.md). Streamed blocks, the mempool's credit and the skipping of absent leaders had never run among more than 31 validators.
 - [The model of 300 validators, with halves](model-of-300-with-halves.md). All of the model's scenarios now run with 300 validators, in 108 GB.
 - [The model of 300, after the changes for large sets](model-of-300-with-one-budget.md). None.
+- [The main job on 300 machines, with outages](outages-on-300-machines.md). We report the target among 300 as missed, narrowly at 15,000 a second and widely at the peak.
 - [Where a whole node's CPU time goes](profile-of-a-node.md). Two thirds of a full node's CPU time are in the state layer, and the rest has no large part but the signatures, which are near their library's floor.
 - [The real size after streaming, credit and the faster state layer](real-size-after-streaming.md). Votes of full validators take a third of the time and their heaps are a quarter smaller, but payments are final no sooner, and the peak is carried by half.
 - [The results, the costs of fixes and the limits at `07caa5fc`](results-and-costs-at-07caa5fc.md). A summary of all headline runs up to that commit, and of what the fixes for the audit cost.

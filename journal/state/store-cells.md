@@ -169,3 +169,15 @@ every key has a piece.
 - **Versions.** The state after a block that is not yet final is that block's paths in memory. Each of the 120 old versions is
   the newest one with the later changes undone (`store/tree/history.rs`). A restart brings back 16.
 - **Cache.** A state that fits in memory is read through the page cache. A larger one bypasses that, and has a cache of at most 256 MB.
+
+1. A change writes its cells to heaps, then its frame to the log, and only then is shown to readers (`api/change.rs`).
+   Nothing is synced yet. If the frame leaves less of the head held, as a jump does, the share that is reported as saved
+   is lowered before the frame is written.
+2. `Store::sync` (`api/maintain.rs`) notes the last frame and the files that it leaves unused. It syncs the heaps and
+   the segments, and then the folder. Only now does the node report those changes as held. If a sync fails, the store
+   writes nothing more until it is opened again.
+3. Before it deletes any file because of that frame, it makes `FRAME.synced` durable. On a full disk it deletes without
+   doing so. It also makes that file after the first sync of each segment, and in `Store::flush`, since nothing else
+   would show that the newest segment or heap is gone.
+4. A run or a seal comes only after the log is synced up to its snapshot. It is written under another name, synced,
+   compared with what the device gives back, and renamed. Then the folder is synced. So one that has its name is whole.

@@ -171,3 +171,6 @@ For a longer timeline, `kestrel-lab plan` prints each step's time, action, nodes
 - The lab's distance from a node is part of every time, so put it beside the joiner.
 - To make a computed state only once, copy its `--filler-file` to the other machines.
 - For hundreds of nodes, use the `[watch]` of `herd-300`. The checker needs `background_probes` of 1 or more to judge duty.
+
+The lab holds each answer, status, vote and block against its own replay, and with up to 200,000 accounts it computes
+every root. With `watch.last_root`, it hashes the whole state for the last block, also a computed one. Only [the checker](../../docs/testing.md#the-checker) verifies certificates, and allows for [the one exception](../../docs/consensus.md#after-a-restart) to the rule on double votes.

@@ -74,3 +74,12 @@ among 31, a hollow joiner's heap peaked at about 620 MB, against 380 for a full 
 
 **The crash among 31** took seven minutes on three shared cores, under flow control, with time slowed 8 times, and in 16 GB. Ten joiners, two with real
 paths, were on duty within 3.0 s. The longest gap was 4.4 s, and the backlog outlasted the run. The host added 1 to 5% in the scenario's windows.
+
+## The rule in detail, at `fae65c84`
+
+This runs *hollow* validators in slowed time, on [virtual cores](../../crates/lab/src/scenario/model.rs). Their consensus, mempool, chain, API and
+connections are real. Signatures and the state only take their time, so each account may send once, and no root is checked. Disks and
+the fill are left out, and TCP keeps real time. **Every figure is modelled,** and [somewhat too good](large-set-model.md). Raise
+`model.slowdown` if the report says that the host added over 10%.
+
+The scenarios in `scenarios/model/` have 300 validators, and need 32 cores and 75 to 110 GB. Those in `small/` have 31, and need 17 GB.

@@ -95,3 +95,10 @@ A network has 4 to 30 validators, mostly 7 or fewer, up to 20,000 accounts, and 
 - wiped and old disks, rot, bad sectors, read errors, failed and slow syncs, and full disks;
 - partitions, and thin and lossy links;
 - steps of the wall clock, lies about state, changes of the set, and bursts of transfers.
+
+The simulator uses none of Kestrel's crates, and replays the ledger from [protocol.md](../../docs/protocol.md). It holds all that clients
+saw to [the promises](../../docs/promises.md#safety-by-the-checkers-names), and checks at each vote that the block would survive a power cut. After a storm, every node must be ready and voting
+within 15 s, and complete within two minutes. In the end each must serve every block. Alone after a power cut, it must still answer, and serve all but the last three.
+
+A node whose disk has rotted is not held to `synced-first`, `keeps-state` or `true-complete`. No signature is verified, no
+validator lies in its votes, and no stream of payments is read. The [runs on real processes](../../docs/testing.md) cover those.

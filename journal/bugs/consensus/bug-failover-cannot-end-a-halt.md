@@ -6,7 +6,7 @@
 
 **Cause.** A restarted validator votes only after a quorum has answered its poll. Polls go to the addresses in the set, so none reached the standby.
 
-**Fix.** During a halt, a validator that nobody has polled for 3.5 s [calls the others](../../../docs/network.md#the-service-offer). One that waits to vote gives it a nonce, takes its attestation, and asks the rest on the same nonce.
+**Fix.** During a halt, a validator that nobody has polled for 3.5 s [calls the others](../../network/state-sockets.md#the-messages-of-the-small-services-at-fae65c84). One that waits to vote gives it a nonce, takes its attestation, and asks the rest on the same nonce.
 A second poll of its own keeps this out of the schedule of ordinary ones. Sending attestations over the mesh was rejected unbuilt, since consensus knows nothing of polls.
 
 **Cost.** In a halt, such a validator calls each other one up to twice a second. The restarted one needs this build. Offers make nobody current, so with a bare quorum queries are refused until the name leads to the standby.

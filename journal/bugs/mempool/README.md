@@ -19,6 +19,7 @@
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.
 - [A stranger could keep a busy sender out of every block](bug-squatting-on-a-sender.md). A leader drops nothing from one peer because of what another sent.
+- [A slow validator checked the signatures of long-final blocks while the chain waited for its vote](bug-stale-signatures-held-up-a-needed-vote.md). Checks of signatures queued without a bound, and none was ever given up.
 - [Three ways to block the front of a queue](bug-the-front-of-a-queue-was-blocked.md). A known overdraft counts as a gap.
 - [Of two transfers with one nonce, the later won half of the time](bug-the-later-rival-won.md). Transfers of one sender with one nonce, which are called rivals, keep their order of arrival, and a node forwards only the first of them.
 - [Junk could pass the sample by using up the reads for it](bug-unread-senders-counted-as-funded.md). A sender whose account was not read counted as funded, also if the junk itself had used up the reads.
