@@ -51,24 +51,15 @@ fn largest_batch() -> usize {
     LARGEST_BATCH.min(BATCH_A_CORE * std::thread::available_parallelism().map_or(1, usize::from))
 }
 
-/// Behind a backlog a leader's cores are full, and a voter's are not. So it reads before its turn what it has been
-/// sent for that, two batches at a time, since each waits for partners. While anything is subscribed to `busy`,
-/// only a complete node reads, and only large batches.
-pub async fn read_before_the_turn(state: &State, mempool: &Mempool, busy: watch::Sender<()>) -> ! {
-    let read = async || {
-        loop {
-            let transfers = mempool.unread(largest_batch()).await;
-            if 2 * transfers.len() < largest_batch() || !state.store.is_complete() {
-                busy.closed().await;
-            }
-            if state.is_ready() && !state.syncer.is_disk_slow() {
-                state.read_ahead(blocking(move || keys(&transfers)).await).await;
-            }
+/// A leader has more to do than a voter, and only part of a block time for it. So it reads what it has
+/// been sent for its turn whenever nobody is subscribed to `busy`.
+pub async fn read_when_idle(state: &State, mempool: &Mempool, busy: watch::Sender<()>) -> ! {
+    loop {
+        let transfers = mempool.unread(largest_batch()).await;
+        busy.closed().await;
+        if state.is_ready() && !state.syncer.is_disk_slow() {
+            state.read_ahead(blocking(move || keys(&transfers)).await).await;
         }
-    };
-    tokio::select! {
-        never = read() => never,
-        never = read() => never,
     }
 }
 
@@ -94,10 +85,7 @@ pub async fn choose(
     let sift = async {
         let mut chosen = choosing.select(candidates_of(slot.sent.clone()).await).await?;
         let limit = chosen.len() + slot.limit;
-        // What is still being read needs no time for finishing, and may be most of what was taken.
-        let count = AtomicUsize::new(chosen.len());
-        let due = choosing.until(|| slot.deadline.at(count.load(Relaxed)));
-        let too_late = due.then(|()| sleep(CUT_GRACE)).shared();
+        let too_late = choosing.time_is_up(None).then(|()| sleep(CUT_GRACE)).shared();
         let in_time = |batch: Batch| {
             select(batch, too_late.clone())
                 .map(|it| if let Left((read, _)) = it { Some(read) } else { None })
@@ -105,7 +93,6 @@ pub async fn choose(
         let mut read = pin!(stream::poll_fn(|it| batches.poll_recv(it)).filter_map(in_time));
         let mut send = |applied: Vec<Transfer>| {
             chosen.extend(&applied);
-            count.store(chosen.len(), Relaxed);
             let _ = slot.slices.send(applied);
             chosen.len() < limit && !slot.is_full(chosen.len())
         };
@@ -151,7 +138,7 @@ impl Choosing<'_> {
             let reader = tokio::select! {
                 biased;
                 reader = readers.clone().acquire_owned() => reader,
-                () = self.until(|| self.deadline()) => return,
+                () = self.time_is_up(None) => return,
             };
             let began = Instant::now();
             let [is_cut, is_over] = [*cut, self.deadline()]
@@ -191,8 +178,7 @@ impl Choosing<'_> {
             tokio::select! {
                 () = sleep_until(began + TAKE_INTERVAL) => {}
                 () = sleep(TAKE_INTERVAL / 8), if has_more => {}
-                () = self.until(|| self.deadline()) => {}
-                () = self.until(|| *cut), if !is_cut => {}
+                () = self.time_is_up(Some(*cut).filter(|_| !is_cut)) => {}
             }
         }
     }
@@ -225,11 +211,12 @@ impl Choosing<'_> {
         deadline.at(sent.len() + limit - self.room.load(Relaxed))
     }
 
-    /// Waits for a `time` that may come nearer with each batch. The block cannot be executed before its parent, so
-    /// until then there is always time.
-    async fn until(&self, time: impl Fn() -> std::time::Instant) {
+    /// Waits for the deadline, or for an earlier `cut`. The block cannot be executed before its parent, so until
+    /// then there is always time.
+    async fn time_is_up(&self, cut: Option<std::time::Instant>) {
         let _ = self.parent.clone().await;
-        let time = || Instant::from(time());
+        let time = || Instant::from(cut.into_iter().fold(self.deadline(), Ord::min));
+        // The deadline comes nearer with each batch.
         while Instant::now() < time() {
             sleep_until(time().min(Instant::now() + TAKE_INTERVAL / 4)).await;
         }
