@@ -24,7 +24,6 @@
 - [One block a second](pacing.md). Each validator keeps its own schedule of one block a second, from when it first saw each height.
 - [Proof of conflicting votes](proof-of-conflicting-votes.md). A node verifies two votes of one validator that contradict each other, and keeps them in its home.
 - [Blocks follow the quorum's pace, and nobody's word](quorums-pace.md). A block's size falls by a tenth after each proposal that took the quorum over 0.85 s, and rises after each other.
-- [A leader reads before its turn, also while it votes](reading-before-the-turn.md). A complete node reads what it has been sent for its turn at once, two batches at a time, and no longer only when no block is being worked on.
 - [An incomplete validator rests in a small set too](resting-in-a-small-set.md). In a set of up to 20, an incomplete validator lets its turns go while 2f others are complete and signing, and a quorum signs without it.
 - [A node notices that its data is a copy](restored-data.md). Each start records the birth time of a new file beside the blocks, and of one beside the votes.
 - [A second reading of the relays, the early review and the store's deltas](second-reading.md). A reviewer who had written none of it read the code of collectors and relays, witnesses by name, the first store's deltas and the rate limits.
@@ -46,4 +45,5 @@
 - [A header that names an earlier root](earlier-root.md). A block's header names the state root after its own transfers.
 - [Flow control for blocks](flow-control.md). Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least.
 - [The leader reads ahead](reading-ahead.md). A leader reads the accounts of waiting transfers from two turns before its own.
+- [A leader reads before its turn, also while it votes](reading-before-the-turn.md). A complete node reads what it has been sent for its turn at once, two batches at a time, and no longer only when no block is being worked on.
 - [Draining a backlog at the slowest validator's pace](slow-start.md). A block may hold three times the mean of the recent blocks, and more only while every vote comes early.

@@ -105,3 +105,10 @@ quorum until the timeout of 3 s. We made three changes:
   Everyone follows a leader's own timeout vote (`nullify`) at once.
 
 A split is still possible if the leader proposes at once, before the others' `nullify`s reach it.
+
+## The rule in detail, at `fae65c84`
+
+A block is due every second, and up to 8 s of lost time are made up with blocks 0.7 s apart. Under a limit of 65,407 or more, the most that a body holds, a block
+within a 64th of that is [proposed as soon as it is ready](early-blocks.md), from 0.5 s after its parent. A view
+[times out](../../crates/consensus/src/params.rs) after 1.5 s without a proposal, or 3 s without a notarization. A leader is [skipped](absent-leaders.md) once its connection closes,
+or it has been silent for 4.5 s, or for 0.5 s after a timeout. No [timestamp](../../docs/protocol.md#blocks) or wall clock affects these timers.

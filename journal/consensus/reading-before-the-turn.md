@@ -1,8 +1,10 @@
 # A leader reads before its turn, also while it votes
 
+> **Replaced.** The change is `1402c26b`, and was taken back. It showed no gain [among 300](../runs/outages-on-300-machines.md#the-peak) either, and [a halt drained 36,700 a second](../runs/targets-at-ff1869b5.md) with it, below the 38,000 that we had set for keeping it. The traces below still hold.
+
 - **Decision.** A complete node reads what it has been sent for its turn at once, two batches at a time, and no longer only when no block is being worked on. The cut goes by what a leader has chosen, and not by what it has taken.
 - **Main figure.** **No gain is shown.** Trials behind a halt and at the peak on four cores gained a fifth and a tenth. But [the final form](#the-final-form-in-whole-runs) drained 39,100 a second against 38,400 and 38,800, and less in three runs on a busy host.
-- **Status.** Current. **All four targets are still missed.** What stands in the way is [CPU time](#what-stands-in-the-way), and only a little of it is waiting.
+- **Status.** Taken back. **All four targets are still missed.** What stands in the way is [CPU time](#what-stands-in-the-way), and only a little of it is waiting.
 
 Code: `crates/node/src/choosing.rs`. No message changed.
 

@@ -68,3 +68,10 @@ the store needs no way to notify it.
   nodes can overdraw the budget once. This proved far worse than it sounds, and [has been mended](../network/paying-for-work.md).
 - The `drip` mode of the test adversary delays a whole reply; it does not trickle bytes on the socket. The asker's
   timers cover whole calls, so it cannot tell the difference.
+
+## The rule in detail, at `fae65c84`
+
+A request is [charged step by step](../network/paying-for-work.md), and stops if its caller hangs up. Once the budget or
+the 512 places of a purpose run out, the callers that have had the most get `busy`.
+Waits for the disk [are charged too](../bugs/network/bug-validator-took-the-disks.md), unless the node needs those reads itself or the reply is a long subtree.
+A node whose own disk is too slow answers `busy` to most requests for paths that need it.

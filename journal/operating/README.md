@@ -17,5 +17,6 @@
 - [Operators are served apart from clients](operators-port.md). Probes have a reserve on the API's port, a second port can take all that operators call, and alerts are judged for each chain apart.
 - [Builds before `728ee5cb` are refused by name](refusing-older-builds.md). Nodes and commands no longer work beside `441817a2` or `385e602`, and say so.
 - [A restore sweeps once, and checks the root afterwards](restoring-in-one-sweep.md). `db restore` streams the rolled accounts into the store's bulk load.
+- [Shortening the manual, and not the code](shortening-the-manual.md). The manual keeps what users must do, the promises, the bounds and the formats that other programs read.
 - [Upgrading, and opening slowly](upgrading.md). A node that finds a state in the first store's layout tells the operator to run one command, `kestrel db reset`.
 - [Knowing who is signing](who-is-signing.md). Each validator tells the others whether it has voted lately, in one more byte of its keep-alive messages.

@@ -1,7 +1,7 @@
 # Shortening the manual, and not the code
 
 - **Decision.** The manual keeps what users must do, the promises, the bounds and the formats that other programs read. The fine rules of each mechanism moved into its journal entry, under "The rule in detail".
-- **Main figure.** The manual fell from 59,100 words to under 49,000. **Most of that was moved, and not deleted.** The source missed its aim of 95,000 lines, at about 110,700.
+- **Main figure.** The manual fell from 59,100 words to under 49,000. **Most of that was moved, and not deleted.** The source missed its aim of 95,000 lines, at about 110,900.
 - **Status.** Current.
 
 ## The manual
@@ -25,4 +25,4 @@ Since `728ee5cb`, 40,100 lines were added under `crates/*/src`, and 11,300 delet
 for abandoned blocks, the guessing of commas, the command's own logic for paying once, the gathering of fragments for blocks, and all that served running beside builds before `728ee5cb`.
 
 We searched for more in two ways. Of all public functions and types, 23 are named nowhere else in the source. Tests use all but one, which is part of the client's interface. A search for repeated runs of six lines found them only in tests and scripts.
-So the 15,700 lines over the aim are features: the client grew by 2,600, the node by 2,800, and the chain, the sync, the store, consensus, the command and the ledger by about 2,000 each. To meet it, one of those would have to go.
+So the 15,900 lines over the aim are features: the client grew by 2,600, the node by 2,800, and the chain, the sync, the store, consensus, the command and the ledger by about 2,000 each. To meet it, one of those would have to go.

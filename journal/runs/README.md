@@ -13,6 +13,7 @@
 - [Attacking the archives, and the store's direct writes](attacking-the-archives.md). An independent tester (a model) found that the gates counted archives which were dead.
 - [Attacking the Python and TypeScript clients](attacking-the-clients.md). An independent tester (a model) found no forged answer and no double payment in either client, but an old balance and five smaller faults.
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
+- [Attacking the fill's window, and five other changes](attacking-the-fills-window.md). An independent tester (a model) found that far peers kept a joiner's fill at 1.1 MB a second on an idle link of 500 Mbit/s.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
 - [Attacking the log of paths](attacking-the-log-of-paths.md). An opening writes down which logged paths it overrules, and a frame says whether its writer saw the log.
 - [Attacking the private network, guarded keys and large sets](attacking-the-private-network.md). An independent tester (a model) ran real processes of `d9858f5d`, each in its own network namespace, beside clients whose answers were checked against a replay of the blocks.
@@ -24,11 +25,13 @@
 - [Benchmarks until `fae65c84`](benchmarks-until-fae65c84.md). This is the page of benchmarks as it stood at `fae65c84`, with figures from many commits.
 - [Checking the faster node from outside](checking-the-faster-node.md). At `11ea8831` every promise held in every run from outside, also on a chain of `385e602` with empty accounts and an account fee.
 - [Checking the last build from outside](checking-the-last-build.md). At `159e75fc` no run from outside had a wrong answer, a fork, a double payment or lost data.
+- [Checking every promise under protocol 3](checking-the-promises-under-protocol-3.md). The check of the promises now follows protocol 3 and covers the newer mechanisms.
 - [Checking the streamed blocks from outside](checking-the-streamed-blocks.md). At `40f65fb0` no run from outside had a wrong answer, a fork, a double payment or lost data, but one clean stop ended in an abort.
 - [The long checks before the release](checks-before-the-release.md). An hour's run was level and the upgrade was right.
 - [Earlier checks of the promises](checks-earlier.md). promises.md lists the promises, and has the results of the last check.
 - [Checks after the known losses were ended](ending-the-known-losses.md). The scripts of all known losses and wrong answers pass, and independent testers (models) found 29 more faults in the new code and around it.
 - [Fault runs, planted bugs and power cuts up to `385e602`](fault-runs.md). The last large batch of fault runs, at `2335ff0`, passed 108 of 114, and none had a wrong answer, a fork or a lost block.
+- [Four targets that had never been measured](four-last-targets.md). The deadline holds beside a backdating leader, and junk bundles from peers cost no turn.
 - [Fuzzing campaigns up to `015288e`](fuzzing.md). Four campaigns found one reply that took too much memory, two overflows and one panic.
 - [Joins after the fixes, against `441817a2`](joins-after-the-fixes.md). Ten joins of `b58fc4c0` at the real size were all on duty within 2.1 s, where one of three of `441817a2` took 9.7 s.
 - [The joins at their full length](joins-at-full-length.md). At `c194c90c` five scenarios of joining passed as written, in one run each, also with 1% of packets lost on a stock host.
@@ -47,6 +50,7 @@
 - [2,000 new seeds of the simulator, and what it cannot see](simulated-seeds.md). Outcome.
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
 - [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.
+- [The targets on one machine, at `ff1869b5`](targets-at-ff1869b5.md). We report duty at the peak as met for these runs, and the throughput as missed.
 - [The whole test run after streaming, QUIC and the new mempool](the-gate-after-streaming.md). The last runs of `cargo xtask test` before these changes failed in one fault scenario each.
 - [Thin links, far peers and odd hosts, once more](thin-links-and-odd-hosts.md). At `c8264d46`, a far joiner was on duty within 3.8 s in ten joins, and a paused one within 8.1 s in five.
 - [Upgrades from each earlier build, and the scripts of old bugs](upgrades-and-old-bugs.md). A loaded network of `728ee5cb` upgrades one node at a time while its old clients go on paying, and no old bug has come back.

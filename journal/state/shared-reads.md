@@ -179,3 +179,8 @@ A profile of three sharing nodes on the busy machine, at 12,000 a second, had 58
 2. **A joiner undoes much of the sharing** (reasoned). It asks each server for any keys, and that reads them at once. It should ask each for the ranges that it offers.
 3. **A leader behind a backlog reads alone** unless its partners are within some 10 ms.
 4. A direct read took about 7 µs in the kernel, of which registered buffers might spare a tenth.
+
+## The rule in detail, at `fae65c84`
+
+Complete validators that are near each other [divide the reading of blocks](shared-reads.md), through the service `share`. They do so by themselves from 3,000 keys a second on, if their cells average over 900 bytes and their disks are not too slow.
+Each *offers* some of 24 equal ranges of keys: those that the fewest of its nearest peers offer. For its other keys it asks a *partner* within 170 ms for *tails*, the paths below the cells.

@@ -83,3 +83,5 @@ the fill are left out, and TCP keeps real time. **Every figure is modelled,** an
 `model.slowdown` if the report says that the host added over 10%.
 
 The scenarios in `scenarios/model/` have 300 validators, and need 32 cores and 75 to 110 GB. Those in `small/` have 31, and need 17 GB.
+
+| `host`, `turn`, `forwarded` | Only in [a model](../../docs/lab.md#a-model-of-a-large-set): the work of all virtual cores, each second; a `stage` of a `node`'s turn to lead; the `transfers` that it has sent to leaders |

@@ -20,6 +20,7 @@
 - [Restarted leaders forgot the floor](bug-restarted-leaders-forgot-the-floor.md). After all leaders restarted beside one slow validator, they held a steady load of 2,000 transfers a second at 500 a block for a minute.
 - [A starved fill may never end](bug-starved-fill-never-ends.md). With a fifteenth of a core, a joiner fetched 1 to 3 MB in 240 s, and each jump set it back.
 - [A joiner on 50 Mbit/s beside two faulty leaders](bug-thin-link-beside-faulty-leaders.md). It still does not come on duty in `leaders-waste.toml`.
+- [A top of the fill that came during a skip made `fill` rise and then fall](bug-top-stored-during-a-skip.md). After a jump, a node's `fill` could rise during a skipped block and lose some of that when the head moved, which breaks `keeps-state`.
 - [A joiner's vote waited for peers, for paths that were on its own disk](bug-vote-waited-for-its-own-paths.md). With stalled peers, a vote waited up to 2 s for paths in sparse cells.
 - [Three ways in which logged paths were fetched again](bugs-of-the-log-of-paths.md). A skipped block, a file that could not be opened, and a rollback each cost paths that a joiner had verified and logged.
 

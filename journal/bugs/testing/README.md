@@ -4,6 +4,8 @@
 
 ## Entries
 
+- [A test deleted checkpoints that a stopped node was still writing](bug-a-checkpoint-written-after-the-stop.md). Two tests of lost handovers now start their nodes on a copy of the folder that leaves the checkpoints out.
+- [A scenario waited for the fill of a node that was mended without it](bug-a-repair-that-fetched-nothing.md). `power-cut-and-rot` timed out because the lab took bytes of the fill as the only sign of a repair.
 - [A scenario audited a node that had not met its damage](bug-audit-before-the-damage-was-met.md). `power-cut-and-rot` failed now and then, because it counted on chance for each node to read one of its 16 damaged bytes before the closing audit.
 - [Checks that had been weakened](bug-checks-that-were-weakened.md). A review of the code listed twenty checks that were loosened between `385e602` and `441817a2`, and this is what became of those that hid something.
 - [The checker called a proved answer early](bug-false-final-height.md). A verified certificate in a proof shows that its block was final when the proof arrived.
