@@ -1,6 +1,6 @@
 # Four targets that had never been measured
 
-**The deadline holds beside a backdating leader, and junk bundles from peers cost no turn. Among 38 million payments, 1,000 verified rows in 743 blocks take at most 1.7 s, also at a joiner.** Five minutes of overload are still not measured, and the run beside the rival stores shows little.
+**The deadline holds beside a backdating leader, and junk bundles from peers cost no turn. Among 38 million payments, 1,000 verified rows in 743 blocks take at most 1.7 s, also at a joiner.** Five minutes of overload are still not measured, and our store was slower beside its rivals than it had been.
 
 An independent tester (a model) ran release builds of `ff1869b5`, unless another is named. The machine was shared, and **its host took 28 to 54% of all CPU time** in each sample for a quarter of an hour. It was not sampled during the junk, and had become idle
 by the end of the statements. So no time here is a benchmark.
@@ -12,7 +12,7 @@ by the end of the statements. So no time here is a benchmark.
 | 1,000 verified rows in 5 s, among 50 million | Met among 38 million: 0.2 to 1.7 s |
 | The last 50 in 200 ms | Met with `--stale`: 19 to 132 ms. **Missed in 8 of 20 runs without it,** by up to 360 ms |
 | Three times the capacity for five minutes | Not measured. The one run failed, on a starved machine |
-| The three stores again | Only 20 million accounts, under unequal loads |
+| The three stores again | Only 20 million accounts. QMDB leads by 3.7 times to the root, which is a miss |
 
 ## A backdating leader
 
@@ -75,7 +75,7 @@ The scenario has no limit on the time of a refusal. Take that from the `submissi
 
     kestrel-peers --parts commit --accounts 20000000 --cores 20,21,22,23 --retain 60 --seed 11 --aging 100 --blocks 100 --turns 1 --stores STORE
 
-They ran in turn, once each and without a cap on memory, on four cores that other work also used, and not always the same work. A first try at 80 million was stopped, since it would not have ended in time.
+They were built at `86a7c62c`, and first ran in turn, once each and without a cap on memory, on four cores that other work also used, and not always the same work. A first try at 80 million was stopped, since it would not have ended in time.
 
 | 20 million accounts | Kestrel | nomt | QMDB |
 |---|--:|--:|--:|
@@ -86,7 +86,18 @@ They ran in turn, once each and without a cap on memory, on four cores that othe
 | Witness, MB | 2.39 | 2.74, or 2.38 packed | none |
 
 The times to the root are three to eight times [the earlier ones](../state/peers.md#again-after-the-work-on-a-blocks-cost) on four reserved cores, so they replace none. The order of the medians and the sizes are as before.
-Kestrel's time grew most, and ran beside a compiler and another network. Only an idle machine can tell that from a regression.
+
+They ran once more when the machine had become idle:
+
+| 20 million accounts, no time lost to the host | Kestrel | nomt | QMDB |
+|---|--:|--:|--:|
+| Keys to root, p50; p99, ms | 48; 81 | not ended | 13; 37 |
+| CPU a block, ms | 168 | not ended | 34 |
+| Read from the disk a block, MB | 8.6 | not ended | 1.0 |
+| Verifying a witness and computing the root, ms of CPU | 46 | not ended | none |
+
+**Kestrel was slower than before: 48 ms to the root and 168 of CPU, against 17.8 and 74. QMDB had hardly changed, so it leads by 3.7 times, where the aim was two.** The cause was not found.
+Kestrel now read 8.6 MB a block from the disk, where its files had been in the page cache. That cannot explain the witness, which took 46 ms against 14 to 23. Nobody has profiled it, or tried an older build on this machine.
 
 ## The adapted scripts of old bugs
 
