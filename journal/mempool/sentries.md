@@ -36,3 +36,8 @@ That is still one sentry's limit at such a distance, on a host that grants large
 
 The scenario then cuts the sentries off from their validator, and leaves them only a blank one. They lost about 6 s in finding that out, and the backlog drained through the joiner at 16,400 a second.
 It was on duty after 1.5 and 1.7 s in the first two runs. In the third it cast two late votes of 44 and never was, and we did not find out whether the busy machine was the cause.
+
+## The whole scenario, on an idle machine
+
+At `fae65c84`, `scenarios/sentries.toml` passed in one run on an idle machine without AVX-512, with 7 million accounts and the joiner's fill off. The joiner behind the sentries was on duty in 1.53 s, of an allowed 3,
+while 15,000 transfers a second entered through them. Payments took 1.5 to 1.8 s at p99, and 6.7 s while the sentries changed their validator. It has not passed with the fill on.
