@@ -1,6 +1,6 @@
 # The targets on one machine, at `ff1869b5`
 
-- **Decision.** We report duty at the peak as met for these runs, and the throughput as missed. We took back [a leader's reads before its turn](../consensus/reading-before-the-turn.md), which this build has.
+- **Decision.** We report duty at the peak as met in 15 joins of 16, and the throughput as missed. We took back [a leader's reads before its turn](../consensus/reading-before-the-turn.md), which this build has.
 - **Main figure.** At 50,000 transfers a second, ten joins were on duty in 2.1 to 2.7 s, and no vote was late until a full node was killed. But all ten runs failed, since the chain then carried 39,000 to 44,000 of 47,500.
 - **Status.** Current.
 
@@ -55,3 +55,17 @@ None of the joiners' 558 votes in the window `peak` was late. All six late ones 
 **A joiner costs its servers CPU time.** Behind the long halt they took 8 to 16 µs more a transfer beside it, for its paths and its fill. That would explain the 10%. A fill that gives way while its servers lead has not been built.
 
 The surge made 1.05 blocks a second of about 62,000, so full blocks hardly came early. We did not trace that.
+
+## Without the leader's early reads
+
+`00783a2e` takes those back, and has the fix of a skip. It ran the shortened peak in turn with `ff1869b5`, on another idle machine and with the seed `91c7`. All six runs failed.
+
+| | `ff1869b5` | `00783a2e` | Limit |
+|---|---|---|--:|
+| Wait for the host, s | 61, 3, 2 | 1, 14, 1 | |
+| Duty, s | 1.9, 2.1, 2.4 | **13.5,** 2.2, 2.2 | 3 |
+| Carried a second, in thousands | **45.1,** 50.2, **41.7** | 49.8, **45.4,** 50.2 | 49 |
+| A payment at p99, s | **14.0,** 2.8, **17.7** | 2.0, **14.5,** 3.2 | 4 |
+| Carried once the joiner is needed | **47.0, 44.3, 39.3** | 48.8, **39.4, 39.6** | 47.5 |
+
+The runs differ more than the builds. **The 13.5 s are one vote of 1.3 s,** which waited 0.8 s for the paths of a block of 56,000. So late votes at the peak have become rare, and have not ended: one of these 16 joins missed its duty.
