@@ -8,8 +8,12 @@ mod tend;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kestrel_gates::copies::{Set, without};
+use kestrel_gates::{
+    Listed,
+    copies::{Set, without},
+};
 use parking_lot::Mutex;
+pub(crate) use prune::read_back;
 
 use crate::{
     archive::{length, set_of},
@@ -78,12 +82,12 @@ impl Shared {
         &Set::from_iter(working.flat_map(|it| it.held())) & &self.old_heights()
     }
 
-    /// The old blocks that a bounded node does not lack, since two independent places list them.
-    pub(crate) fn archived(&self) -> Set {
+    /// The old blocks that a bounded node need not fetch, since two independent places list them.
+    pub(crate) fn archived(&self) -> Listed {
         if self.offsite.bound().is_none() {
-            return Set::new();
+            return Listed::default();
         }
-        &self.offsite.listed_twice() & &self.old_heights()
+        self.offsite.listed_twice().among(&self.old_heights())
     }
 
     /// The old blocks that it does not fetch unasked. One archive is enough, since the other places are filled from
@@ -94,7 +98,7 @@ impl Shared {
             return Set::new();
         }
         let in_one: Set = remotes.iter().flat_map(|it| it.may_hold()).collect();
-        &(&in_one & &self.old_heights()) | &self.archived()
+        &(&in_one & &self.old_heights()) | self.archived().heights()
     }
 }
 
@@ -118,6 +122,7 @@ impl Chain {
             self.spawn(tend::run(shared.clone(), remote.clone()));
         }
         self.spawn(prune::run(shared.clone()));
+        self.spawn(crate::copies::archives::read_back_for_the_gates(shared.clone()));
     }
 
     /// It never waits.

@@ -1,5 +1,6 @@
 //! What the tasks that count and claim copies share.
 
+pub(crate) mod archives;
 mod reading;
 pub(crate) mod reliance;
 

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use kestrel_gates::{
     CheckedCopies, Expectation, HistoryCopies, Leaver,
-    copies::{Lacking, Rule, without},
+    copies::{Lacking, Rule},
 };
 use kestrel_ledger::{Change, unix_ms};
 use kestrel_net::Peer;
@@ -217,7 +217,10 @@ impl Chain {
         let since = asked.checked_sub(waited)?;
         let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
         *shared.copies.wipe.lock() = Some(Wipe { since: latest, asked });
-        let blocks = without(own_blocks(shared)?, &shared.offsite.read_back_since(since));
+        let mut blocks = own_blocks(shared)?;
+        if let Some(archives) = shared.offsite.read_back_since(since) {
+            blocks = archives.leaves_to_keep(blocks);
+        }
         let headers = own::own_headers(shared);
         let is_listed =
             shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();

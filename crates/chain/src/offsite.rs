@@ -14,7 +14,7 @@ use std::{
 };
 
 use kestrel_gates::{
-    CLAIM_LASTS,
+    CLAIM_LASTS, Listed, ReadBack,
     copies::{Set, without},
 };
 use kestrel_ledger::MeshKey;
@@ -33,8 +33,8 @@ pub(crate) struct Offsite {
     pub(crate) setup: OnceLock<Setup>,
     /// The last word of each named keeper that keeps every block for good, and when it came.
     pub(crate) keepers: Mutex<HashMap<Peer, (Instant, MeshKey, Set)>>,
-    /// What two places have given back for a wipe, and when the reading began.
-    pub(crate) read_back: Mutex<Option<(Instant, Set)>>,
+    /// What two places have given back for a wipe.
+    pub(crate) read_back: Mutex<Option<ReadBack>>,
     /// Signalled when a file has been deleted (true), or a round of that has ended.
     pub(crate) pruned: watch::Sender<bool>,
     pub(crate) bytes: AtomicU64,
@@ -129,11 +129,11 @@ impl Offsite {
     }
 
     /// The heights that two independent places list. One that has stopped answering may be gone for good.
-    pub(crate) fn listed_twice(&self) -> Set {
+    pub(crate) fn listed_twice(&self) -> Listed {
         let answers =
             |it: &&Arc<Remote>| it.known.lock().seen.is_some_and(|at| at.elapsed() < LISTING_LASTS);
         let archives = self.remotes().iter().filter(answers).map(|it| (&**it, it.held()));
-        twice(&Vec::from_iter(archives), &Vec::from_iter(self.keepers().into_values()))
+        Listed::new(twice(&Vec::from_iter(archives), &Vec::from_iter(self.keepers().into_values())))
     }
 
     /// The archives that may list this block. Those that have not given it come last, since the fault may have passed.
@@ -156,9 +156,9 @@ impl Offsite {
     }
 
     /// What two places have given back for a wipe that has been awaited `since` then, and still list.
-    pub(crate) fn read_back_since(&self, since: Instant) -> Set {
-        let read = self.read_back.lock().clone().filter(|it| it.0 >= since);
-        read.map(|it| &it.1 & &self.listed_twice()).unwrap_or_default()
+    pub(crate) fn read_back_since(&self, since: Instant) -> Option<ReadBack> {
+        let read = self.read_back.lock().clone()?.since(since)?;
+        Some(read.still(&self.listed_twice()))
     }
 }
 

@@ -53,20 +53,20 @@ pub struct Claim {
     /// Its newest block.
     pub top: Option<u64>,
     pub has_state: bool,
-    pub state_read: ReadBack,
-    pub archive_read: ReadBack,
+    pub state_read: LastReading,
+    pub archive_read: LastReading,
     pub blocks: Set,
     pub headers: Set,
 }
 
 /// When a peer last read all of something from its disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ReadBack {
+pub enum LastReading {
     Never,
     Since(Instant),
 }
 
-impl ReadBack {
+impl LastReading {
     /// Whether a wipe that has been waited for `since` then must wait for another reading.
     pub fn is_due(self, since: Option<Instant>) -> bool {
         since.is_some_and(|since| match self {

@@ -6,11 +6,13 @@
 //! [`Turn`]s. `journal/recovery/positive-evidence.md` has the reasons.
 
 pub mod copies;
+mod evidence;
 mod expected_change;
 mod report;
 mod turn;
 mod verdicts;
 
+pub use evidence::{Listed, ReadBack};
 pub use expected_change::{Expectation, ExpectedChange};
 pub use report::{CheckedCopies, FirstVote, HistoryCopies, Report};
 pub use turn::{CLAIM_LASTS, Intent, LEAVE_LASTS, Leaver, Turn};

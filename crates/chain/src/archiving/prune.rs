@@ -10,14 +10,17 @@ use std::{
 };
 
 use futures::future::join_all;
-use kestrel_gates::copies::{Set, without};
+use kestrel_gates::{
+    ReadBack,
+    copies::{Set, without},
+};
 use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer};
 use tokio::time::{Instant, sleep};
 
 use super::tend;
 use crate::{
-    archive::{HEIGHTS, Heights, set_of},
+    archive::{Heights, set_of},
     framing::decode_list,
     history::claim,
     offsite::{Remote, pack, twice},
@@ -32,19 +35,16 @@ const LONGEST_REST: Duration = Duration::from_mins(30);
 const TRIES: usize = 8;
 
 pub(super) async fn run(shared: Arc<Shared>) {
-    let prune = async {
-        let mut rests = HashMap::new();
-        while let Some(bound) = shared.offsite.bound() {
-            let began = Instant::now();
-            let files = shared.blocking(|it| it.archive.blocks.sizes()).await;
-            // An idle chain can have a hundred thousand files within the bound.
-            let pause = (began.elapsed() * 20).clamp(ARCHIVE_ROUND, 30 * ARCHIVE_ROUND);
-            round(&shared, files, bound, &mut rests).await;
-            sleep(pause).await;
-            shared.offsite.pruned.send_replace(false);
-        }
-    };
-    tokio::join!(prune, read_back_for_a_wipe(&shared));
+    let mut rests = HashMap::new();
+    while let Some(bound) = shared.offsite.bound() {
+        let began = Instant::now();
+        let files = shared.blocking(|it| it.archive.blocks.sizes()).await;
+        // An idle chain can have a hundred thousand files within the bound.
+        let pause = (began.elapsed() * 20).clamp(ARCHIVE_ROUND, 30 * ARCHIVE_ROUND);
+        round(&shared, files, bound, &mut rests).await;
+        sleep(pause).await;
+        shared.offsite.pruned.send_replace(false);
+    }
 }
 
 async fn round(
@@ -71,7 +71,7 @@ async fn round(
         let delete = move |it: &Shared| {
             let gaps = Set::from_iter(it.archive.blocks.gaps(all.clone()));
             let lost = &gaps & &it.copies.declared_lost.lock();
-            without(without(set_of(all), &lost), &safe).is_empty()
+            safe.leaves_to_keep(without(set_of(all), &lost)).is_empty()
                 && may_go(it, &file)
                 && it.archive.drop_file(file)
         };
@@ -105,32 +105,8 @@ fn may_go(shared: &Shared, file: &Heights) -> bool {
         && !shared.conflict.initialized()
 }
 
-/// A wipe deletes blocks too, so it counts on the archives by the same rule.
-async fn read_back_for_a_wipe(shared: &Arc<Shared>) {
-    loop {
-        sleep(ARCHIVE_ROUND).await;
-        let Some(since) = shared.copies.wipe_since() else { continue };
-        let earlier = shared.offsite.read_back.lock().clone().filter(|it| it.0 >= since);
-        let (began, mut safe) = earlier.unwrap_or((Instant::now(), Set::new()));
-        let end = shared.height() - shared.height() % pack::HEIGHTS;
-        let held = shared.archive.blocks.inventory().held(1..=end.saturating_sub(1));
-        for range in without(Set::from_iter(held), &safe) {
-            for first in range.clone().step_by(HEIGHTS as usize) {
-                if shared.copies.wipe_since().is_some() {
-                    safe.extend(
-                        read_back(shared, first..=*range.end().min(&(first + HEIGHTS - 1)))
-                            .await
-                            .unwrap_or_default(),
-                    );
-                    *shared.offsite.read_back.lock() = Some((began, safe.clone()));
-                }
-            }
-        }
-    }
-}
-
 /// Those of `heights` that two independent places give back now. `None` if too few are in reach to try.
-async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<Set> {
+pub(crate) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<ReadBack> {
     let working = shared.offsite.remotes().iter().filter(|it| !it.is_failing());
     let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
     let (mut named, began) = (shared.offsite.keepers(), Instant::now());
@@ -168,7 +144,7 @@ async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<Set> {
         let is_there = looks.next().is_some_and(|it| it.is_ok());
         is_there && remote.known.lock().marked.is_some_and(|at| at < began)
     });
-    Some(twice(&archives, &keepers))
+    Some(ReadBack::new(began, twice(&archives, &keepers)))
 }
 
 /// What a keeper gives of `heights`, and afterwards says is on its own disk for good. It may serve an archive's blocks too.

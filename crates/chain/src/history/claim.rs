@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_gates::{
     Intent,
-    copies::{Claim, ReadBack, Set, without},
+    copies::{Claim, LastReading, Set, without},
 };
 use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer, ServiceId};
@@ -181,8 +181,8 @@ pub(crate) async fn of_a_keeper(shared: &Shared, peer: &Peer) -> Option<(MeshKey
 pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Claim> {
     let (at, kept) = (Instant::now(), call(shared, peer, wanted).await?);
     let read = |ms| match at.checked_sub(Duration::from_millis(ms)) {
-        Some(began) if ms < u64::MAX => ReadBack::Since(began),
-        _ => ReadBack::Never,
+        Some(began) if ms < u64::MAX => LastReading::Since(began),
+        _ => LastReading::Never,
     };
     let (lineage, tip) = (shared.lineage(), shared.height());
     let member = lineage.latest().index_of(&kept.key).and_then(|index| lineage.latest().get(index));

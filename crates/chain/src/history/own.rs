@@ -29,7 +29,7 @@ pub(crate) fn own_blocks(shared: &Shared) -> Option<Set> {
 
 /// Those of them that are not [archived](Shared::archived).
 pub(crate) fn unarchived_blocks(shared: &Shared) -> Option<Set> {
-    Some(without(own_blocks(shared)?, &shared.archived()))
+    Some(shared.archived().leaves_to_fetch(own_blocks(shared)?))
 }
 
 /// The lowest height from which this node has the handovers.

@@ -20,8 +20,8 @@ fn claim(key: u8, blocks: impl IntoIterator<Item = Heights>) -> Claim {
         intent: None,
         top: Some(40),
         has_state: true,
-        state_read: ReadBack::Never,
-        archive_read: ReadBack::Never,
+        state_read: LastReading::Never,
+        archive_read: LastReading::Never,
         blocks: Set::from_iter(blocks),
         headers: Set::new(),
     }
@@ -85,7 +85,7 @@ fn words_alone_count_only_from_more_validators_than_may_lie() {
 #[test]
 fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
     let (rule, second) = (rule(), Duration::from_secs(1));
-    let read = ReadBack::Since(rule.now);
+    let read = LastReading::Since(rule.now);
     let offers = offers((0..3).map(|key| Claim {
         state_read: read,
         archive_read: read,
