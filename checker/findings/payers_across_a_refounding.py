@@ -75,6 +75,7 @@ def test(binary: str, is_control: bool) -> str | None:
     failures, undecided = [], []
 
     def again(line: str) -> None:
+        line += " --carry-over"
         code, said = run(binary, line)
         if "earlier chain" in said:
             undecided.append(run(binary, f"{line} --home old --stale"))

@@ -897,6 +897,7 @@ def payers():
         for _, number, _kind, _to, _log, line in random.sample(
             own := [it for it in jobs if it[0] == index], len(own)
         ):
+            line += " --carry-over" * line.startswith("send")
             ends[index, number] = [run(line, cwd=f"k{index}/{copy}") for copy in "030"]
 
     with ThreadPoolExecutor(14) as pool:

@@ -36,6 +36,21 @@ On four real nodes, three payers were killed at random and a payroll of 600 rows
 again at once, and so did a copy of the payroll. All 642 payments were made once, and two commands needed the old blocks (one run of
 [the script](../../checker/findings/payers_across_a_refounding.py)). If some rows are unpaid, the run against the old blocks fails after 30 s, but has saved what it found.
 
+## The payer's word, and lost accounts
+
+Two things that this design took for evidence were none: [that no cancel is to be seen](../bugs/clients/bug-copy-paid-after-a-voided-cancel.md), and [that an account has nonce 0](../bugs/clients/bug-lost-account-paid-again.md).
+For the first, nothing is made anew without `--carry-over`. To carry over unasked from the payment's own folder would not do, since another machine may have cancelled it. For the second, only the last option was built.
+
+| How a payer learns that its account was not lost | Why not, or why |
+|---|---|
+| A nonce below what its file has seen gives the loss away | Not for a key's first payment, nor once the account has paid as often again |
+| A balance at height 0 | Nodes soon drop that state, and deriving it means replaying the key's blocks with their fees |
+| A field in the genesis that lists the losses | A genesis of `d595354a` has none, and would pass for one without losses |
+| A field that says "none lost", or holds the last header | `d595354a` refuses unknown fields, so no node of a new chain could go back to it |
+| **The salt ends with eight zero bytes if no refounding has lost an account** | The chain id covers it, every release can read it, and a random salt says nothing |
+
+The cost falls on chains without that word. There the payer reads the blocks up to the key's first payment, or all of them if it has made none. A key's very first payment stays in doubt, unless it was signed after the last kept block.
+
 ## The one check that is kept
 
 Nothing marks a chain on which an earlier release abandoned blocks. So a saved outcome is an error if the sender's nonce is unused, or if a node has another header at that

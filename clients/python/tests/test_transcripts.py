@@ -23,6 +23,8 @@ FAILURES = {
 def name_of(error):
     if isinstance(error, VerificationError):
         return "lie"
+    if error.code == "uncancellable":
+        return "refused"
     return "not_yet" if getattr(error, "retryable", False) else error.code
 
 
@@ -57,12 +59,8 @@ class Script:
         return (lambda *words: self.call(name, *words)) if name in ("offer", "settle") else later
 
 
-def succession_of(lost, highest, originals=None):
-    it = Succession(deque(lost), highest)
-    if originals:
-        it.originals = range(originals["nonces"]["start"], originals["nonces"]["end"] + 1)
-        it.originals_height = originals["height"]
-    return it
+def succession_of(lost, highest):
+    return Succession(deque(lost), highest)
 
 
 @pytest.mark.parametrize("transcript", TRANSCRIPTS, ids=lambda it: it["about"])

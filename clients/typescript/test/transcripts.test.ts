@@ -5,7 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { ApiError, InputError, VerificationError } from "../src/errors.js";
 import { Settler } from "../src/payment/settler.js";
-import type { Nonces, World } from "../src/payment/world.js";
+import type { World } from "../src/payment/world.js";
 
 const FOLDER = "../transcripts";
 
@@ -17,11 +17,8 @@ interface Transcript {
     patience_ms: number;
     depth?: number;
     settled_at?: number;
-    succession?: {
-      lost: number[];
-      highest: number;
-      originals?: { nonces: { start: number; end: number }; height: number };
-    };
+    succession?: { lost: number[]; highest: number };
+    goal?: "cancel";
   };
   steps: { call: unknown[]; answer?: any; fails?: string; takes_ms?: number }[];
   end: string;
@@ -73,6 +70,8 @@ async function replay({ start, steps, end }: Transcript): Promise<void> {
     settle: async (nonce) => call("settle", nonce),
     giveUp: (nonces, why) => call("give_up", nonces, nameOf(why)),
     lapse: async (nonce) => call("lapse", nonce),
+    admitCancel: async (nonces) => call("admit_cancel", nonces),
+    cancel: async (nonces) => call("cancel", nonces),
     signAnew: (lost, { nonce, unusedAt }) => {
       const last = call("sign_anew", lost, { nonce, unused_at: unusedAt });
       return last === null ? null : BigInt(last);
@@ -80,6 +79,7 @@ async function replay({ start, steps, end }: Transcript): Promise<void> {
   };
   const {
     open,
+    goal,
     nodes,
     patience_ms: patienceMs,
     depth,
@@ -93,18 +93,10 @@ async function replay({ start, steps, end }: Transcript): Promise<void> {
     unusedAt: it.unused_at,
     lastHeight: it.last_height,
   }));
-  const { nonces, height = 0 } = given?.originals ?? {};
-  const originals = nonces && {
-    nonces: [BigInt(nonces.start), BigInt(nonces.end)] as Nonces,
-    height,
-  };
-  const succession = given && {
-    lost: given.lost.map(BigInt),
-    highest: BigInt(given.highest),
-    originals,
-  };
+  const succession = given && { lost: given.lost.map(BigInt), highest: BigInt(given.highest) };
   const run = Settler.run(world, {
     open: payments,
+    goal,
     nodes,
     patienceMs,
     depth,

@@ -206,6 +206,17 @@ pub enum RunError {
          cancel it again"
     )]
     CancelUndone,
+    #[error(
+        "the earlier chain {0} has ended without it, and a cancel may have been lost with its last blocks: \
+         if it is still owed, and was never cancelled, say so with --carry-over"
+    )]
+    NotCarried(ChainId),
+    #[error(
+        "this chain's first state does not show what became of it on the earlier chain {0}: its account may \
+         have been declared lost, or its block abandoned. Look for it in the kept blocks of that chain, and only \
+         if it is not there, pay under a new name"
+    )]
+    NoTrace(ChainId),
 }
 
 impl RunError {
@@ -215,6 +226,8 @@ impl RunError {
             | Self::Foreign
             | Self::Undecided(_)
             | Self::CancelUndone
+            | Self::NotCarried(_)
+            | Self::NoTrace(_)
             | Self::MaybePaid { .. } => ErrorKind::Mistake,
             Self::Gap { .. } | Self::Dropped => ErrorKind::Unavailable,
             Self::OtherSet | Self::Contradicted(_) => ErrorKind::Lie,

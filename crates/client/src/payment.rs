@@ -25,7 +25,11 @@ use kestrel_ledger::{AccountKey, Address, Deadline, Rejection, Transfer, Transfe
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    bundle::Part, proposal::Proposal, record::Record, row::Row, run::Run, settler::Originals,
+    bundle::Part,
+    proposal::Proposal,
+    record::{Originals, Record},
+    row::Row,
+    run::Run,
     signer::Signer,
 };
 use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSWER_SECONDS};

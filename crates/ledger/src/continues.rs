@@ -29,11 +29,25 @@ pub(crate) struct Continues {
     /// Oldest first.
     #[serde(deserialize_with = "writable_list")]
     pub ancestors: Vec<Ancestor>,
-    /// Random, or two chains that were founded on one backup would share an id.
+    /// Random, or two chains that were founded on one backup would share an id. It may end with [`NONE_LOST`].
     pub salt: Digest,
 }
 
+/// The founders' word that no refounding up to theirs has left out an account. It is a part of the salt, so that
+/// releases which do not know it can read the genesis. Their own salts never have it.
+const NONE_LOST: [u8; 8] = [0; 8];
+
+/// Makes a random salt say that [every account has come through](crate::Genesis::has_every_account).
+pub fn salt_with_every_account(mut salt: [u8; 32]) -> [u8; 32] {
+    salt[32 - NONE_LOST.len()..].copy_from_slice(&NONE_LOST);
+    salt
+}
+
 impl Continues {
+    pub fn has_every_account(&self) -> bool {
+        self.salt.0.ends_with(&NONE_LOST)
+    }
+
     /// Whether it has an encoding, and names at least one chain and none twice.
     pub fn is_sound(&self) -> bool {
         let ids =

@@ -198,6 +198,11 @@ impl Genesis {
         self.ancestors().iter().find(|it| it.chain_id == *chain_id)
     }
 
+    /// Whether it is known that no refounding has left out an account. One that was begins again with nonce 0.
+    pub fn has_every_account(&self) -> bool {
+        self.0.file.continues.as_ref().is_none_or(Continues::has_every_account)
+    }
+
     /// The id of the oldest ancestor, or else this chain's. No refounding changes it.
     pub fn first_chain_id(&self) -> &ChainId {
         self.ancestors().first().map_or(self.chain_id(), |it| &it.chain_id)

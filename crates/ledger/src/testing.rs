@@ -146,7 +146,18 @@ impl Committee {
 
     /// The same chain, not yet begun, as one that continues `parent` from the block with this height and digest.
     pub fn continuing(self, parent: &Self, height: u64, digest: Digest) -> Self {
-        let genesis = self.genesis.continuing(&parent.genesis, height, digest, [0; 32]);
+        self.continuing_with(parent, height, digest, [0; 32])
+    }
+
+    /// The same with a salt, which says whether [accounts were lost](Genesis::has_every_account).
+    pub fn continuing_with(
+        self,
+        parent: &Self,
+        height: u64,
+        digest: Digest,
+        salt: [u8; 32],
+    ) -> Self {
+        let genesis = self.genesis.continuing(&parent.genesis, height, digest, salt);
         let genesis = genesis.expect("a valid genesis");
         Self { head: genesis.block().clone(), genesis, ..self }
     }

@@ -1,7 +1,7 @@
 # A cancel that a refounding had voided was still vouched for
 
 **On a new chain that lacks a cancel's block, `kestrel cancel` now cancels again, and until then `send` says that the payment is open.** Before, both said "never will be" from the saved file, and a copy then paid on that chain, against P31.
-A copy that is run first, away from the key's folder, still pays. No design can prevent that (KI99).
+A copy that is run first, away from the key's folder, still paid, [until it came to need its payer's word](bug-copy-paid-after-a-voided-cancel.md).
 
 ## How it showed
 
@@ -32,4 +32,4 @@ Take a copy that was made while the payment was open, and a new chain on a backu
 So it pays in the first. To ask the payer before any payment is carried over would give up that promise, and the one who runs the copy may not know either. A payment with a deadline is never carried over, so use `--within` where this matters.
 
 **Tests.** `a_voided_cancel_is_not_vouched_for_and_made_again_it_ends_every_copy_or_is_too_late` fails on the build before. `a_cancel_ends_every_copy_also_of_a_payment_that_had_lost_its_nonce` now asks for exit code 5 only after the second cancel.
-`no_copy_pays_after_a_refounding_that_has_voided_its_cancel` is still expected to fail.
+`no_copy_pays_after_a_refounding_that_has_voided_its_cancel` was still expected to fail.

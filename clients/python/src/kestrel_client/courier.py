@@ -12,16 +12,15 @@ from .keys import AccountKey
 from .nodes import Node
 from .payment import Never, Open, Outcome, Paid, Payment, to_oneself
 from .records import MAX_PARTS, SIZE, Unit
-from .settler import MAX_BATCH, Due, Nonces, Settler, Sighting, Succession
+from .settler import MAX_BATCH, Due, Fate, Nonces, Settler, Sighting, Succession
 from .verifier import Account, Verifier
 from .wire import number
 
 # A node that takes longer to say whether it holds a payment counts as not holding it.
+# No longer does a cancel wait for a further node.
 HOLDS_S = 2
 # After so long without the next block, the set that signed the last may have retired.
 SYNC_S = 3
-# The most nonces whose cancels are sent together.
-CANCELLED_AT_ONCE = 1024
 # The reference of the payments to oneself that use up the other nonces of a split that has lost.
 FILLER = "unused nonce"
 
@@ -65,6 +64,7 @@ class Courier:
             len(self._nodes.all),
             1000 * self._nodes.timeout_s,
             succession=Succession(deque(), payments[-1].last_nonce) if self._signs_anew else None,
+            goal="cancel" if self._cancels else "pay",
         )
         # The outcomes will need a poll, which need not wait for them.
         self._beside(self._verifier.ensure_polled())
@@ -115,16 +115,25 @@ class Courier:
 
     async def admit(self, next_nonce: int) -> None:
         """The caller has saved the payments, and `prepare` has checked their funds."""
-        if not self._cancels:
-            return
-        first = self._nonces[bisect_left(self._nonces, next_nonce)]
-        complaint = f"cancel the payments from nonce {next_nonce} on first"
-        require(first - next_nonce < MAX_PARTS, complaint, "uncancellable")
+
+    async def admit_cancel(self, nonces: Nonces) -> None:
         sender, trust = await self._verifier.newest_account(self._sender), self._verifier.trust
         require(trust.has_bundles(sender.height + 1), "a cancel needs protocol 3", "before_bundles")
         # Each payment hands its 1 on to the next.
-        cost = 1 + trust.fees.transfer * (1 + min(MAX_PARTS, self._nonces[-1] - next_nonce + 1))
+        payments = range(nonces[0], nonces[1] + 1)
+        cost = 1 + trust.fees.transfer * (len(payments) + len(payments[::MAX_PARTS]))
         require(cost <= sender.balance, f"a cancel needs a balance of {cost}", "insufficient_funds")
+
+    async def cancel(self, nonces: Nonces) -> None:
+        assert self._key, "a cancel has a key"
+        rest = to_oneself(self._key, self._chain, range(nonces[0], nonces[1] + 1), None)
+        while rest and (last := await self._hand_over(rest, False)) is not None:
+            count = bisect_right(rest, last, key=lambda it: it.transfers[0].nonce)
+            given, rest = rest[:count], rest[count:]
+            # Any node may hold the payments.
+            others = (it for it in self._nodes.all if it is not self._holder)
+            tries = (asyncio.wait_for(give(it, given), HOLDS_S) for it in others)
+            await asyncio.gather(*tries, return_exceptions=True)
 
     def _between(self, nonces: Nonces) -> list[int]:
         low, high = bisect_left(self._nonces, nonces[0]), bisect_right(self._nonces, nonces[1])
@@ -132,22 +141,22 @@ class Courier:
 
     def _units(self, nonces: Nonces) -> list[Unit]:
         """What is sent for these payments."""
-        if self._key and self._cancels:
-            end = min(nonces[1] + 1, self._next + CANCELLED_AT_ONCE)
-            return to_oneself(self._key, self._chain, range(self._next, end), None)
         return [self._rows[nonce][1].unit for nonce in self._between(nonces)]
 
     def _filler(self) -> list[Unit]:
         """For the nonces that a split has left unused by losing its first, if later rows wait."""
         at = bisect_left(self._nonces, self._next)
-        if not self._key or self._cancels or at in (0, len(self._nonces)):
+        if not self._key or at in (0, len(self._nonces)):
             return []
         is_gap = self._next <= self._rows[self._nonces[at - 1]][1].last_nonce
         gap = range(self._next, self._nonces[at] if is_gap else 0)
         return to_oneself(self._key, self._chain, gap, FILLER)
 
     async def submit(self, nonces: Nonces, can_spare: bool) -> int | None:
-        units = self._filler() + self._units(nonces)
+        return await self._hand_over(self._filler() + self._units(nonces), can_spare)
+
+    async def _hand_over(self, units: list[Unit], can_spare: bool) -> int | None:
+        """Gives a node the first units, and returns the last one's nonce."""
 
         async def question(node: Node) -> tuple[Node, int] | None:
             try:
@@ -160,7 +169,7 @@ class Courier:
         if not (taken := await self._nodes.ask(question)):
             return None
         self._holder = taken[0]
-        return nonces[1] if self._cancels else taken[1]
+        return taken[1]
 
     def offer(self, node: int, nonces: Nonces, times: int) -> None:
         async def repeat(units: list[Unit]) -> None:
@@ -190,8 +199,8 @@ class Courier:
         return False
 
     async def holds(self, nonce: int) -> bool:
-        # Cancels and fillers depend on the sender's next nonce, so they are sent after each block.
-        if not self._holder or not self._seen or self._cancels or self._filler():
+        # Fillers depend on the sender's next nonce, so they are sent after each block.
+        if not self._holder or not self._seen or self._filler():
             return False
         fate = await self._fate(self._holder, nonce, HOLDS_S)
         # The nonce is proven unused at the height that was seen.
@@ -218,19 +227,19 @@ class Courier:
         self._found, self._height = await self._verifier.polled(question, is_hasty), height
         return (min(self._found), max(self._found)) if self._found else None
 
-    def settle(self, nonce: int) -> bool:
+    def settle(self, nonce: int) -> Fate:
         check(nonce in self._found, "the block has not used the nonce")
         (at, own), found = self._rows[nonce], self._found[nonce]
         # Other keys of a shared account may have sealed the same transfers.
         if found.transfers == own.unit.transfers:
             self._outcomes[at] = Paid(own.id, self._height)
-            return True
+            return "paid"
         # A conflict has the caller pay again, so it rests on no validator's word alone.
         check(found.is_signed(self._chain), "the block holds a transfer that is not signed")
         self._is_cancelled |= found.is_cancel
         why = "cancelled" if found.is_cancel else "conflict"
         self._outcomes[at] = Never(NeverError(why, self._height))
-        return False
+        return "cancelled" if found.is_cancel else "lost"
 
     def give_up(self, nonces: Nonces, why: KestrelError) -> None:
         for nonce in self._between(nonces):
@@ -246,8 +255,7 @@ class Courier:
         return self._polled.nonce <= nonce
 
     def sign_anew(self, lost: int, successor: Due) -> int | None:
-        if self._is_cancelled or not self._key:
-            raise NeverError("cancelled", self._height)
+        assert self._key, "only a run with a key has a succession"
         at, payment = self._rows[lost]
         payment = payment.successor(self._key, self._chain, successor.nonce, successor.unused_at)
         self._rows[payment.nonce], self._outcomes[at] = (at, payment), None

@@ -8,9 +8,10 @@ from bisect import bisect_left
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
-from .errors import ApiError, InputError, KestrelError, VerificationError
+from .errors import ApiError, InputError, KestrelError, VerificationError, require
+from .records import MAX_PARTS
 
 # The most records in one request, and the most payments that are sent and not yet final.
 MAX_BATCH, IN_FLIGHT = 4096, 16_384
@@ -21,6 +22,10 @@ TRUSTED_BLOCKS = 32
 
 # Those of some open payments, with both ends.
 Nonces = tuple[int, int]
+# What has used a payment's nonce: itself, another payment, or a cancel.
+Fate = Literal["paid", "lost", "cancelled"]
+# With `cancel`, cancels are sent in the payments' place. Lost ones still get successors.
+Goal = Literal["pay", "cancel"]
 
 
 class Due(NamedTuple):
@@ -43,14 +48,13 @@ class Sighting(NamedTuple):
 class Succession:
     """Successors take the nonces after the highest so far, in the order of the losses.
 
-    They do so even if those are used: a copy may have paid the same bytes with them.
+    They do so even if those are used: a copy may have paid the same bytes with them. They are
+    signed in waves, each only once all payments before it are settled. So a cancel that ends one
+    wave is seen by every copy before that signs the next.
     """
 
     lost: deque[int]
     highest: int
-    # Nonces that are known to have gone to no successor, and the block that used the last.
-    originals: range = range(0)
-    originals_height: int = 0
 
 
 class World(Protocol):
@@ -64,10 +68,12 @@ class World(Protocol):
     async def holds(self, nonce: int) -> bool: ...
     async def locate(self, nonce: int, asks_all: bool) -> list[int]: ...
     async def read(self, height: int, is_hasty: bool) -> Nonces | None: ...
-    def settle(self, nonce: int) -> bool: ...
+    def settle(self, nonce: int) -> Fate: ...
     def give_up(self, nonces: Nonces, why: KestrelError) -> None: ...
     async def lapse(self, nonce: int) -> bool: ...
     def sign_anew(self, lost: int, successor: Due) -> int | None: ...
+    async def admit_cancel(self, nonces: Nonces) -> None: ...
+    async def cancel(self, nonces: Nonces) -> None: ...
 
 
 class Search:
@@ -158,6 +164,7 @@ class Settler:
     depth: int | None = None
     # Without this, a payment that has lost its nonce stays unpaid.
     succession: Succession | None = None
+    goal: Goal = "pay"
 
     async def run(self) -> None:
         """Returns once each payment is settled or given up, and none is left to be signed anew."""
@@ -167,6 +174,8 @@ class Settler:
         self._first = self._unused_at = 0
         # The highest nonce that a node should still hold, and the highest ever given.
         self._given = self._most_given = -1
+        # The highest nonce of a cancel that a node has been given.
+        self._cancelled = -1
         # The window halves while a node has no room. The turn is that of the last offer.
         self._window, self._turn, self._is_admitted = IN_FLIGHT, 0, False
         self._wait_anew()
@@ -174,15 +183,22 @@ class Settler:
             first = self.open[self._first]
             if first.nonce < self._sender.nonce:
                 await self._settle_used(first)
-            elif first.last_height is not None and first.last_height <= self._sender.height:
+            elif self._may_lapse(first):
                 if await self.world.lapse(first.nonce):
                     self._first += 1
                 else:
                     await self._look(0)
             elif not self._is_admitted:
                 await self._admit()
+            elif self.goal == "cancel":
+                await self._cancel()
             else:
                 await self._send(first.nonce)
+
+    def _may_lapse(self, first: Due) -> bool:
+        """A cancel has no deadline. Left with a node, it would end the key's next payment."""
+        is_late = first.last_height is not None and first.last_height <= self._sender.height
+        return is_late and first.nonce > self._cancelled
 
     def _wait_anew(self) -> None:
         self._deadline = self.world.now() + self.patience_ms
@@ -197,7 +213,7 @@ class Settler:
     async def _admit(self) -> None:
         next_nonce = self._sender.nonce
         try:
-            await self.world.admit(next_nonce)
+            await (self._admit_cancel() if self.goal == "cancel" else self.world.admit(next_nonce))
         except KestrelError:
             # Payments that were made meanwhile have left the balance, and must not count again.
             with suppress(KestrelError):
@@ -207,6 +223,29 @@ class Settler:
         else:
             self._is_admitted = True
             self._wait_anew()
+
+    async def _admit_cancel(self) -> None:
+        """A cancel that ran out of funds half way would wake the other payments."""
+        next_nonce, (first, last) = self._sender.nonce, self._nonces(0, len(self.open))
+        complaint = f"cancel the payments from nonce {next_nonce} on first"
+        require(first - next_nonce < MAX_PARTS, complaint, "uncancellable")
+        await self.world.admit_cancel((next_nonce, last))
+
+    async def _cancel(self) -> None:
+        """Sends cancels for all payments that a node may hold, and waits for one block.
+
+        Once the first bundle is final, the payment after it can apply. So the later ones go first,
+        and a node puts them before those payments.
+        """
+        if self._blocks >= OFFER_BLOCKS and self.world.now() > self._deadline:
+            raise ApiError("timeout", "gave up: the cancel is not final yet", True)
+        next_nonce, last = self._sender.nonce, self._nonces(0, IN_FLIGHT)[1]
+        second, self._cancelled = next_nonce + MAX_PARTS, max(self._cancelled, last)
+        if second <= last:
+            await self.world.cancel((second, last))
+        await self.world.cancel((next_nonce, min(last, second - 1)))
+        self._blocks += 1
+        await self._look(self._sender.height + 1)
 
     async def _send(self, first: int) -> None:
         """Sends what no node should hold yet, and waits for one block."""
@@ -275,7 +314,10 @@ class Settler:
             # Which nonce a successor takes now depends on outcomes that are not known.
             self._first, self.succession = self._first + count, None
         else:
-            if not self.world.settle(first.nonce) and self.succession:
+            fate = self.world.settle(first.nonce)
+            if fate == "cancelled":
+                self.succession = None
+            elif fate == "lost" and self.succession:
                 self.succession.lost.append(first.nonce)
             self._first, self._unused_at = self._first + 1, self._search.height
             self.settled_at = max(self.settled_at, self._search.height)
@@ -288,12 +330,6 @@ class Settler:
             is_used = nonce < self._sender.nonce
             successor = Due(nonce, max(0, self.settled_at - 1) if is_used else self._sender.height)
             it.highest = self.world.sign_anew(it.lost.popleft(), successor) or nonce
-            # None is skipped behind a successor whose fate is unknown.
-            if nonce in it.originals and self._first == len(self.open):
-                it.lost.append(nonce)
-                if nonce == it.originals[-1]:
-                    self.settled_at = it.originals_height
-            else:
-                self.open.append(successor)
+            self.open.append(successor)
         self._is_admitted, self._unused_at = False, 0
         return self._first < len(self.open)

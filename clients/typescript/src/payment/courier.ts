@@ -17,12 +17,10 @@ import type { Outcome } from "./outcome.js";
 import { lookUp, submit } from "./requests.js";
 import { Settler } from "./settler.js";
 import { successorOf } from "./signing.js";
-import { type Nonces, type Open, placeOf, type Sighting, type World } from "./world.js";
+import { type Fate, type Nonces, type Open, placeOf, type Sighting, type World } from "./world.js";
 
-/** A node that takes longer to say whether it holds a payment counts as not holding it. */
+/** A node that takes longer to say whether it holds a payment counts as not holding it. No longer does a cancel wait for a further node. */
 const HOLDS_MS = 2000;
-/** The most nonces whose cancels are sent together. */
-const CANCELLED_AT_ONCE = 1024n;
 /** The reference of the payments to oneself that use up the other nonces of a split which has lost its first. */
 const FILLER = "unused nonce";
 const ADVICE =
@@ -108,7 +106,8 @@ export class Courier implements World {
       ? { lost: [], highest: lastNonce(open.at(-1)!.unit) }
       : undefined;
     try {
-      await Settler.run(this, { open, nodes: nodes.all().length, patienceMs, succession });
+      const goal = this.#aim?.cancels ? "cancel" : "pay";
+      await Settler.run(this, { open, goal, nodes: nodes.all().length, patienceMs, succession });
     } catch (error) {
       this.#doubt = error;
       // It may have swallowed them, and the caller may never wait for long enough to doubt its word.
@@ -161,27 +160,42 @@ export class Courier implements World {
   }
 
   /** The caller has saved the payments, and `prepare` has checked the funds. */
-  async admit(next: bigint): Promise<void> {
-    if (!this.#aim?.cancels) return;
+  async admit(): Promise<void> {}
+
+  async admitCancel([next, last]: Nonces): Promise<void> {
     const { trust, newest } = this.#parts;
-    if (this.#row(next).nonce - next >= MAX_PARTS)
-      throw new InputError(`cancel the payments from nonce ${next} on first`, "uncancellable");
     const { height, balance } = await newest(this.#from, 0);
     if (!trust.hasBundles(height + 1))
       throw new InputError("a cancel needs protocol 3", "before_bundles");
     // Each payment hands its 1 on to the next.
-    const count = Math.min(MAX_PARTS, Number(this.#rows.at(-1)!.nonce - next) + 1);
-    const cost = 1n + feesOf(trust.genesis).transfer * BigInt(count + 1);
+    const [payments, seals] = [last - next + 1n, (last - next) / BigInt(MAX_PARTS) + 1n];
+    const cost = 1n + feesOf(trust.genesis).transfer * (payments + seals);
     if (cost > balance)
       throw new InputError(`a cancel needs a balance of ${cost}`, "insufficient_funds");
   }
 
+  async cancel(nonces: Nonces): Promise<void> {
+    const { trust, nodes, signal } = this.#parts;
+    for (let rest = toOneself(this.#aim!.key, trust.genesis.chain_id, nonces); rest.length > 0;) {
+      const last = (await this.#handOver(rest, false))!;
+      const given = rest.filter((it) => it[0]!.nonce <= last);
+      rest = rest.slice(given.length);
+      // Any node may hold the payments.
+      const over = new AbortController();
+      void sleep(HOLDS_MS, signal(), over.signal).then(() => over.abort());
+      const others = nodes.all().filter((it) => it !== this.#holder);
+      await Promise.allSettled(others.map((node) => submit(node, given, over.signal)));
+      over.abort();
+    }
+  }
+
   async submit(nonces: Nonces, canSpare: boolean): Promise<bigint | null> {
-    const [{ nodes, signal }, batch, busy] = [
-      this.#parts,
-      [...this.#filler(), ...this.#batch(nonces)],
-      new Set<Http>(),
-    ];
+    return this.#handOver([...this.#filler(), ...this.#batch(nonces)], canSpare);
+  }
+
+  /** Gives a node the first units of `batch`, and returns the last one's nonce. */
+  async #handOver(batch: Unit[], canSpare: boolean): Promise<bigint | null> {
+    const [{ nodes, signal }, busy] = [this.#parts, new Set<Http>()];
     const skipped = new Set(this.#parts.suspects);
     const give = async (node: Http, signal: AbortSignal) => {
       if (skipped.delete(node)) throw new ApiError("not_yet_available", "others come first", true);
@@ -199,12 +213,12 @@ export class Courier implements World {
       (signal) => nodes.ask(signal, (node) => give(node, signal).catch(ifFull)),
       async (node, signal) => {
         const isHeld = await lookUp(node, batch[0]!, signal).catch(() => undefined);
-        if (isHeld) return batch.length === 1 ? { node, last: nonces[0] } : undefined;
+        if (isHeld) return batch.length === 1 ? { node, last: batch[0]![0]!.nonce } : undefined;
         return signal.aborted || busy.has(node) ? undefined : give(node, signal);
       },
     );
     if (taken) this.#holder = taken.node;
-    return taken && (this.#aim?.cancels ? nonces[1] : taken.last);
+    return taken && taken.last;
   }
 
   offer(place: number, nonces: Nonces, times: number): void {
@@ -221,8 +235,8 @@ export class Courier implements World {
   }
 
   async holds(nonce: bigint): Promise<boolean> {
-    // Cancels and fillers depend on the sender's next nonce, so they are sent after each block.
-    if (this.#aim?.cancels || this.#filler().length > 0) return false;
+    // Fillers depend on the sender's next nonce, so they are sent after each block.
+    if (this.#filler().length > 0) return false;
     const node = this.#holder!;
     const fate = await this.#lookUp(node, nonce, HOLDS_MS);
     if (typeof fate !== "number" || fate > this.#seen!.height) return fate !== undefined;
@@ -300,7 +314,7 @@ export class Courier implements World {
     });
   }
 
-  async settle(nonce: bigint): Promise<boolean> {
+  async settle(nonce: bigint): Promise<Fate> {
     const { trust, liveness, signal } = this.#parts;
     // A successor may have been signed since the block was read.
     if (!this.#proven.has(nonce)) await this.read(this.#height, false);
@@ -314,9 +328,11 @@ export class Courier implements World {
     }
     const outcome = this.#proven.get(nonce);
     check(outcome, "the block has not used the nonce");
-    this.#isCancelled ||= outcome.status === "never" && outcome.error.why === "cancelled";
     this.#conclude(this.#row(nonce), outcome);
-    return outcome.status === "paid";
+    if (outcome.status !== "never") return "paid";
+    if (outcome.error.why !== "cancelled") return "lost";
+    this.#isCancelled = true;
+    return "cancelled";
   }
 
   giveUp(nonces: Nonces, why: unknown): void {
@@ -335,7 +351,6 @@ export class Courier implements World {
   }
 
   signAnew(lost: bigint, successor: Open): bigint {
-    if (this.#isCancelled) throw new NeverError("cancelled", this.#height);
     const { place, unit: before } = this.#row(lost);
     const unit = successorOf(
       this.#aim!.key,
@@ -359,10 +374,7 @@ export class Courier implements World {
 
   /** What is sent for these payments. */
   #batch(nonces: Nonces): Unit[] {
-    if (!this.#aim?.cancels) return this.#between(nonces).map((it) => it.unit);
-    const next = this.#seen!.nonce;
-    const last = nonces[1] < next + CANCELLED_AT_ONCE ? nonces[1] : next + CANCELLED_AT_ONCE - 1n;
-    return toOneself(this.#aim.key, this.#parts.trust.genesis.chain_id, [next, last]);
+    return this.#between(nonces).map((it) => it.unit);
   }
 
   /** For the nonces that a split has left unused by losing its first, if later payments wait for them. */
@@ -370,8 +382,7 @@ export class Courier implements World {
     const next = this.#seen!.nonce;
     const at = placeOf(this.#rows, next);
     const [split, waiting] = [this.#rows[at - 1], this.#rows[at]];
-    if (!this.#aim || this.#aim.cancels || !split || !waiting || lastNonce(split.unit) < next)
-      return [];
+    if (!this.#aim || !split || !waiting || lastNonce(split.unit) < next) return [];
     return toOneself(
       this.#aim.key,
       this.#parts.trust.genesis.chain_id,

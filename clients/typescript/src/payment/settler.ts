@@ -3,7 +3,8 @@
 // It knows payments only by their first nonces, and each of its steps is one call to a `World`. It must make
 // exactly the calls in clients/transcripts/, as the Rust library's machine does.
 
-import { ApiError } from "../errors.js";
+import { MAX_PARTS } from "../bundle.js";
+import { ApiError, InputError } from "../errors.js";
 import { MAX_BATCH } from "../http.js";
 import { Search } from "./search.js";
 import { type Nonces, type Open, placeOf, type Sighting, type World } from "./world.js";
@@ -20,6 +21,8 @@ const NONE = -1n;
 export interface Start {
   /** In the order of their nonces. */
   open: Open[];
+  /** With `cancel`, cancels are sent in their place. Lost ones still get successors, as in any copy. */
+  goal?: "pay" | "cancel" | undefined;
   /** How many URLs there are. */
   nodes: number;
   /** It fails once no payment has been settled for so long. */
@@ -35,12 +38,13 @@ export interface Start {
 /**
  * Successors take the nonces after the highest so far, in the order of the losses, even if those are
  * used: a copy of the payments may have paid the same bytes with them.
+ *
+ * They are signed in waves, each only once all payments before it are settled. So a cancel that ends
+ * one wave is seen by every copy before that signs the next.
  */
 export interface Succession {
   lost: bigint[];
   highest: bigint;
-  /** Nonces that are known to have gone to no successor, and the block that used the last. */
-  originals?: { nonces: Nonces; height: number } | undefined;
 }
 
 export class Settler {
@@ -56,6 +60,8 @@ export class Settler {
   /** The highest nonce that a node has been given and should still hold, and the highest ever given. */
   #given = NONE;
   #mostGiven = NONE;
+  /** The highest nonce of a cancel that a node has been given. */
+  #cancelled = NONE;
   /** It halves while a node has no room for it, and doubles as payments are settled. */
   #window = IN_FLIGHT;
   /** The node that had the last offer. */
@@ -75,11 +81,16 @@ export class Settler {
     const settler = new Settler(world, task, await world.account(least));
     for (let first; (first = task.open[settler.#first] ?? settler.#signAnew());) {
       if (first.nonce < settler.#sender.nonce) await settler.#settleUsed(first);
-      else if ((first.lastHeight ?? Infinity) <= settler.#sender.height)
-        await settler.#lapse(first);
+      else if (settler.#mayLapse(first)) await settler.#lapse(first);
       else if (!settler.#isAdmitted) await settler.#admit();
+      else if (task.goal === "cancel") await settler.#cancel();
       else await settler.#send(first.nonce);
     }
+  }
+
+  /** A cancel has no deadline. If it were left with a node, it would end the key's next payment. */
+  #mayLapse({ nonce, lastHeight = Infinity }: Open): boolean {
+    return lastHeight <= this.#sender.height && nonce > this.#cancelled;
   }
 
   async #lapse({ nonce }: Open): Promise<void> {
@@ -92,15 +103,12 @@ export class Settler {
     const task = this.#task;
     const { open, succession } = task;
     if (!succession) return undefined;
-    const { nonces: [low, high] = [0n, NONE], height } = succession.originals ?? {};
     for (const lost of succession.lost) {
       const nonce = succession.highest + 1n;
       const isUsed = nonce < this.#sender.nonce;
       const unusedAt = isUsed ? Math.max(0, (task.settledAt ?? 0) - 1) : this.#sender.height;
       succession.highest = this.#world.signAnew(lost, { nonce, unusedAt }) ?? nonce;
-      // None is skipped behind a successor whose fate is unknown.
-      if (nonce < low || nonce > high || this.#first < open.length) open.push({ nonce, unusedAt });
-      else if (succession.lost.push(nonce) && nonce === high) task.settledAt = height;
+      open.push({ nonce, unusedAt });
     }
     [succession.lost, this.#isAdmitted, this.#unusedAt] = [[], false, undefined];
     return open[this.#first];
@@ -121,7 +129,7 @@ export class Settler {
   async #admit(): Promise<void> {
     const next = this.#sender.nonce;
     try {
-      await this.#world.admit(next);
+      await (this.#task.goal === "cancel" ? this.#admitCancel() : this.#world.admit(next));
       this.#isAdmitted = true;
       this.#waitAnew();
     } catch (refusal) {
@@ -129,6 +137,30 @@ export class Settler {
       await this.#look(0).catch(() => {});
       if (this.#sender.nonce === next) throw refusal;
     }
+  }
+
+  /** A cancel that ran out of funds half way would wake the other payments. */
+  async #admitCancel(): Promise<void> {
+    const [next, [first, last]] = [this.#sender.nonce, this.#nonces(0, Infinity)];
+    if (first - next >= MAX_PARTS)
+      throw new InputError(`cancel the payments from nonce ${next} on first`, "uncancellable");
+    await this.#world.admitCancel([next, last]);
+  }
+
+  /**
+   * Sends cancels for all payments that a node may hold, and waits for one block. Once the first bundle is
+   * final, the payment after it can apply. So the later ones go first, and a node puts them before those payments.
+   */
+  async #cancel(): Promise<void> {
+    if (this.#wait.blocks >= OFFER_BLOCKS && this.#world.now() > this.#wait.deadline)
+      throw new ApiError("timeout", "gave up: the cancel is not final yet", true);
+    const [next, [, last]] = [this.#sender.nonce, this.#nonces(0, IN_FLIGHT)];
+    const second = next + BigInt(MAX_PARTS);
+    if (last > this.#cancelled) this.#cancelled = last;
+    if (second <= last) await this.#world.cancel([second, last]);
+    await this.#world.cancel([next, second <= last ? second - 1n : last]);
+    this.#wait.blocks++;
+    await this.#look(this.#sender.height + 1);
   }
 
   /** Sends what no node should hold yet, and waits for one block. */
@@ -208,7 +240,9 @@ export class Settler {
       // Which nonce a successor takes now depends on outcomes that are not known.
       this.#task.succession = undefined;
     } else {
-      if (!(await this.#world.settle(first.nonce))) this.#task.succession?.lost.push(first.nonce);
+      const fate = await this.#world.settle(first.nonce);
+      if (fate === "lost") this.#task.succession?.lost.push(first.nonce);
+      if (fate === "cancelled") this.#task.succession = undefined;
       this.#task.settledAt = Math.max(this.#task.settledAt ?? 0, this.#search.height);
       this.#first++;
       this.#unusedAt = this.#search.height;

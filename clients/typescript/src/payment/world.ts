@@ -21,6 +21,9 @@ export interface Sighting {
   signers: number;
 }
 
+/** What has used a payment's nonce: itself, another payment, or a cancel, which ends all signing anew. */
+export type Fate = "paid" | "lost" | "cancelled";
+
 /** The nodes, the clock and the payments' bytes. Answers about accounts and blocks are verified. */
 export interface World {
   /** Milliseconds since any fixed moment. */
@@ -42,14 +45,21 @@ export interface World {
   locate(nonce: bigint, asksAll: boolean): Promise<number[]>;
   /** The nonces that the sender has used in a block. If it `isHasty`, each node is asked only once. */
   read(height: number, isHasty: boolean): Promise<Nonces | null>;
-  /** Settles a payment by the last block that was read, which has used its nonce. True if it is paid. */
-  settle(nonce: bigint): Promise<boolean>;
+  /** Settles a payment by the last block that was read, which has used its nonce. */
+  settle(nonce: bigint): Promise<Fate>;
   /** These payments stay open: their nonces are used, but for this reason no block shows by what. */
   giveUp(nonces: Nonces, why: unknown): void;
   /** Ends a payment whose last height has come, if a poll shows that its nonce is still unused. */
   lapse(nonce: bigint): Promise<boolean>;
   /** Puts a successor in the place of the payment that has lost a nonce. Returns its last nonce, if it takes several. */
   signAnew(lost: bigint, successor: { nonce: bigint; unusedAt: number }): bigint | null;
+  /** Throws unless the sender can pay for cancels of all these nonces. */
+  admitCancel(nonces: Nonces): Promise<void>;
+  /**
+   * Gives every node the cancels of all these nonces, cut into bundles from the first on. It resolves
+   * once one node has them all, and each other has them too or is slow.
+   */
+  cancel(nonces: Nonces): Promise<void>;
 }
 
 /** The place of the first item whose nonce is at least `nonce`. The nonces rise. */

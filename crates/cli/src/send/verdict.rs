@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use kestrel_client::{Error, Part, Run, Settlement};
+use kestrel_client::{Error, Part, Run, RunError, Settlement};
 
 use super::folder::{Entry, Label};
 
@@ -25,10 +25,23 @@ pub fn of_own(
         )),
         Some(_) if payment.is_signed_for_good() => Never::of(payment).into(),
         Some(lost) if payment.stays_lost => Verdict::lost(lost).into(),
+        _ if needs_its_payer(&cause) => {
+            cause.context(format!("{what} is in doubt, and {NOTHING_NEW}"))
+        }
         _ => {
             cause.context(format!("{what} may or may not be paid, and {command} finds out safely"))
         }
     }
+}
+
+/// Whether only the payer can decide how a payment of an earlier chain or release goes on. No retry does.
+pub fn needs_its_payer(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(Error::Run(
+            RunError::NotCarried(_) | RunError::NoTrace(_) | RunError::MaybePaid { .. }
+        ))
+    )
 }
 
 /// The proof that some payment is not paid and never will be, by any copy. It has an exit code of its own.

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{
     Action, Candidate, Checkpoint, Genesis, Governance, Validator, ValidatorSet, is_account,
+    salt_with_every_account,
 };
 use kestrel_node::home::read_json;
 use kestrel_trie::{Hash, Leaf, stream};
@@ -59,6 +60,8 @@ impl Args {
         let limit: NonZeroU16 = u16::try_from(set.block_limit(&old))?.try_into()?;
         let (height, digest, salt) = (last.header.height, last.header.digest(), rand::random());
         let with_root = |root| {
+            let is_whole = root == last.header.state_root && old.has_every_account();
+            let salt = if is_whole { salt_with_every_account(salt) } else { salt };
             Genesis::new(root, validators.clone(), governance.clone(), old.epochs())?
                 .with_fees(old.fees())
                 .with_block_limit(limit)

@@ -6,7 +6,7 @@ use std::{fs, os::unix::fs::PermissionsExt, sync::Arc};
 use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Headers, Status};
 use kestrel_ledger::{
     Account, AccountKey, Address, Block, FinalProof, Header, Poll, ProvenBlock, Tip, Transfer,
-    Unit, Wire,
+    Unit, Wire, salt_with_every_account,
     testing::{Committee, attestation},
     units_signed, unix_ms,
 };
@@ -68,6 +68,11 @@ impl Chain {
 
     pub fn height(&self) -> u64 {
         self.blocks.len() as u64
+    }
+
+    /// The account as the next block finds it.
+    pub fn sender(&self) -> Account {
+        self.blocks.last().map_or(self.first, |it| it.1)
     }
 
     /// Makes a block of the pending transfers that apply.
@@ -209,6 +214,13 @@ impl Chain {
     }
 }
 
+/// Whose accounts a refounding leaves out.
+pub enum Lost {
+    Nothing,
+    Others,
+    Payer,
+}
+
 /// A shell with the account's key in `my.key`, whose commands ask that node.
 pub struct Wallet {
     pub shell: Shell,
@@ -249,10 +261,21 @@ impl Wallet {
     /// Goes on with a new chain, on the state at `height`. Returns a node with the old blocks up to there.
     /// The old genesis is in `old.json`.
     pub fn refound(&mut self, height: u64) -> Proxy {
+        self.refound_with(height, Lost::Nothing)
+    }
+
+    /// The same if its founders have declared accounts lost.
+    pub fn refound_with(&mut self, height: u64, lost: Lost) -> Proxy {
         let mut chain = self.chain.lock();
         chain.blocks.truncate(height as usize);
         let (tip, account, _) = chain.blocks.last().unwrap().clone();
-        self.founded = self.founded.clone().continuing(&self.founded, height, tip.block.digest());
+        let (salt, account) = match lost {
+            Lost::Nothing => (salt_with_every_account([1; 32]), account),
+            Lost::Others => ([1; 32], account),
+            Lost::Payer => ([1; 32], Account::default()),
+        };
+        self.founded =
+            self.founded.clone().continuing_with(&self.founded, height, tip.block.digest(), salt);
         self.shell.write("old.json", self.shell.read("genesis.json"));
         self.shell.write("genesis.json", json!(self.founded.genesis()).to_string());
         let new = Chain::new(self.founded.clone(), chain.sender, account);

@@ -187,7 +187,7 @@ fn refound_without(shell: &Shell, missed: u16) -> Vec<Running> {
 
 /// As `docs/payments.md` says: a payment that stays open is first looked up in the old blocks.
 fn run_again(shell: &Shell, payer: u64, job: &Job, apis: &str) {
-    let line = format!("{} --genesis new.json --api {apis}", job.line);
+    let line = format!("{} --carry-over --genesis new.json --api {apis}", job.line);
     if !shell.output(&line).status.success() {
         let old =
             format!("{} --genesis net/genesis.json --stale --api {}", job.line, shell.api(ARCHIVE));

@@ -2,13 +2,13 @@
 
 use kestrel_ledger::{Address, Transfer};
 
-use crate::payers_chain::{Wallet, last_entry};
+use crate::payers_chain::{FUNDS, Lost, Wallet, last_entry};
 
 const FRIEND: Address = Address([7; 32]);
-const PAYROLL: &str = "send --key my.key --csv pay.csv --once run";
+const PAYROLL: &str = "send --key my.key --carry-over --csv pay.csv --once run";
 
 fn send(amount: u64, flags: &str) -> String {
-    format!("send --key my.key --to {FRIEND} --amount {amount} {flags}")
+    format!("send --key my.key --carry-over --to {FRIEND} --amount {amount} {flags}")
 }
 
 fn with_payroll() -> Wallet {
@@ -42,7 +42,7 @@ fn payments_above_the_last_block_are_made_anew_in_any_order_and_those_below_are_
     for line in &mut lines {
         let printed = wallet.shell.ok(line);
         if let Some(ticket) = printed.lines().find_map(|it| it.strip_prefix("ticket")) {
-            *line = format!("send --key my.key --resume {ticket}");
+            *line = format!("send --key my.key --carry-over --resume {ticket}");
         }
     }
     leave_open(&wallet, &send(5, "--name e"));
@@ -136,8 +136,10 @@ fn a_lost_payment_is_not_made_anew_while_a_copy_may_have_paid_its_successor() {
 fn a_loss_that_was_reported_to_its_caller_stays_one() {
     let mut wallet = Wallet::new();
     let printed = leave_open(&wallet, &send(1, ""));
-    let resume =
-        format!("send --key my.key --resume {}", printed.split_whitespace().last().unwrap());
+    let resume = format!(
+        "send --key my.key --carry-over --resume {}",
+        printed.split_whitespace().last().unwrap()
+    );
     pay_from_a_copy(&wallet, 0);
     assert!(wallet.failure(&resume).1.starts_with("error: not paid"));
     wallet.refound(1);
@@ -199,4 +201,84 @@ fn a_void_payment_bars_an_equal_one_however_long_ago_it_seemed_paid() {
     wallet.shell.write(&entry, saved.to_string());
     wallet.refound(1);
     assert!(wallet.refusal(&line).contains("may or may not be paid"));
+}
+
+#[test]
+fn nothing_is_made_anew_without_its_payers_word_nor_left_for_the_next_command() {
+    let mut wallet = with_payroll();
+    let lines = [send(5, "--name a"), PAYROLL.into()];
+    lines.iter().for_each(|it| drop(wallet.shell.ok(it)));
+    wallet.refound(1);
+    for line in &lines {
+        assert!(wallet.refusal(&line.replace(" --carry-over", "")).contains("--carry-over"));
+    }
+    wallet.shell.fails(&format!("{} --nonce 9", lines[0]), "next nonce is 0");
+    wallet.shell.ok(&send(6, "--name next"));
+    wallet.refusal(&lines[0].replace(" --carry-over", ""));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [6]);
+    wallet.shell.ok(&lines[0]);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [6, 5]);
+}
+
+#[test]
+fn the_nonce_of_an_account_that_was_declared_lost_proves_nothing() {
+    for (earlier, terms) in [(0, ""), (0, "--within 1h"), (1, "")] {
+        let (mut wallet, line) = (Wallet::new(), send(1, &format!("--name invoice {terms}")));
+        wallet.switch();
+        (0..earlier).for_each(|nonce| pay_from_a_copy(&wallet, nonce));
+        wallet.shell.ok(&format!("{line} --no-wait"));
+        assert!(wallet.chain().paid_to(FRIEND).contains(&1));
+        let height = wallet.chain().height();
+        wallet.refound_with(height, Lost::Payer);
+        wallet.switch();
+        wallet.chain().deposit(FUNDS);
+        // The account comes to the payment's nonce again.
+        (0..earlier).for_each(|nonce| pay_from_a_copy(&wallet, nonce));
+        for line in [&line, "cancel invoice --key my.key"] {
+            assert!(wallet.refusal(line).contains("declared lost"));
+        }
+        assert!(!wallet.chain().paid_to(FRIEND).contains(&1));
+    }
+}
+
+#[test]
+fn the_loss_of_other_accounts_holds_up_no_payment_that_is_proven_unpaid() {
+    for has_paid_before in [false, true] {
+        let (mut wallet, line) = (Wallet::new(), send(1, "--name invoice"));
+        has_paid_before.then(|| pay_from_a_copy(&wallet, 0));
+        let height = wallet.chain().height();
+        leave_open(&wallet, &line);
+        wallet.chain().step();
+        wallet.refound_with(height + u64::from(has_paid_before), Lost::Others);
+        wallet.shell.ok(&line);
+        assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+    }
+}
+
+#[test]
+fn a_payment_of_an_abandoned_block_is_not_confirmed_by_a_chain_that_keeps_its_height() {
+    let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
+    assert!(wallet.shell.ok(&line).contains("final at 2"));
+    wallet.chain().forget_above(1);
+    (0..3).for_each(|_| wallet.chain().step());
+    wallet.refound(4);
+    assert!(wallet.refusal(&line).contains("its block abandoned"));
+}
+
+/// `385e602` signed successors at random, so no other copy can tell them from equal payments.
+#[test]
+fn a_file_that_an_earlier_release_may_have_paid_is_not_made_anew() {
+    let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
+    let chain = *wallet.founded.genesis().chain_id();
+    let [first, successor] =
+        [0, 1].map(|nonce| wallet.key.unique_transfer(&chain, FRIEND, 1, nonce));
+    wallet
+        .shell
+        .write("invoice", serde_json::json!({"transfer": first, "unused_at": 1}).to_string());
+    pay_from_a_copy(&wallet, 0);
+    wallet.chain().include(&[successor]);
+    assert!(wallet.refusal(&line).contains("an earlier release may have made"));
+    wallet.refound(3);
+    assert!(wallet.refusal(&line).contains("an earlier release may have made"));
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
 }

@@ -1,5 +1,8 @@
 //! Payments with references, deadlines and several parts are each made once, and cancelled ones never.
 
+#[cfg(target_os = "linux")]
+mod at_random;
+
 use kestrel_ledger::{Address, Transfer, testing::account_key};
 
 use crate::payers_chain::{FUNDS, Wallet};
@@ -196,9 +199,8 @@ fn a_split_that_is_left_open_after_it_has_lost_its_first_nonce_does_not_hold_up_
     assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 3]);
 }
 
-/// A known issue that no design can fix: nothing that the copy reads tells of the cancel.
+/// Nothing that the copy reads tells of the cancel.
 #[test]
-#[should_panic(expected = "a copy has paid")]
 fn no_copy_pays_after_a_refounding_that_has_voided_its_cancel() {
     let (mut wallet, line) = (switched(), send(1, "--once order"));
     leave_open(&wallet, &line);
@@ -206,14 +208,14 @@ fn no_copy_pays_after_a_refounding_that_has_voided_its_cancel() {
     wallet.shell.ok("cancel order --key my.key");
     wallet.refound(1);
     wallet.switch();
-    wallet.shell.output(&line.replace("order", "copy --record other"));
+    wallet.refusal(&line.replace("order", "copy --record other"));
     assert!(wallet.chain().paid_to(FRIEND).is_empty(), "a copy has paid");
 }
 
 #[test]
 fn a_voided_cancel_is_not_vouched_for_and_made_again_it_ends_every_copy_or_is_too_late() {
     for is_late in [false, true] {
-        let (mut wallet, line) = (switched(), send(1, "--once order"));
+        let (mut wallet, line) = (switched(), send(1, "--carry-over --once order"));
         let copy = line.replace("order", "copy --record other");
         leave_open(&wallet, &line);
         ["copy", "beside"].iter().for_each(|it| wallet.shell.write(it, wallet.shell.read("order")));
@@ -241,7 +243,7 @@ fn a_voided_cancel_is_not_vouched_for_and_made_again_it_ends_every_copy_or_is_to
 fn a_payment_with_a_deadline_is_never_signed_anew_and_frees_its_key() {
     let mut wallet = switched();
     let [lapsing, losing, kept, undone] =
-        [1, 2, 3, 4].map(|it| send(it, &format!("--within 5s --name {it}")));
+        [1, 2, 3, 4].map(|it| send(it, &format!("--carry-over --within 5s --name {it}")));
     wallet.chain().full_until = 20;
     assert!(wallet.exit(&lapsing, 5).1.contains("its deadline has passed"));
     wallet.chain().full_until = 0;
@@ -265,7 +267,7 @@ fn a_payment_with_a_deadline_is_never_signed_anew_and_frees_its_key() {
 #[test]
 fn a_bundle_that_the_old_chain_has_lost_is_made_once_on_the_new_with_its_terms() {
     let mut wallet = switched();
-    let line = send(1, &format!("--reference a --also {FRIEND}:2:b --once order"));
+    let line = send(1, &format!("--carry-over --reference a --also {FRIEND}:2:b --once order"));
     wallet.shell.ok(&line);
     wallet.shell.write("copy", wallet.shell.read("order"));
     wallet.refound(1);
@@ -282,7 +284,7 @@ fn a_bundle_that_the_old_chain_has_lost_is_made_once_on_the_new_with_its_terms()
 #[test]
 fn a_cancel_ends_every_copy_also_of_a_payment_that_had_lost_its_nonce() {
     for has_lost in [false, true] {
-        let (mut wallet, line) = (switched(), send(1, "--once order"));
+        let (mut wallet, line) = (switched(), send(1, "--carry-over --once order"));
         leave_open(&wallet, &line);
         wallet.shell.write("copy", wallet.shell.read("order"));
         has_lost.then(|| rival(&wallet, 0, 1));
@@ -318,4 +320,45 @@ fn a_payroll_that_lacks_funds_blocks_its_key_only_until_it_is_cancelled() {
     assert_eq!(wallet.exit(PAYROLL, 5).0.matches(",never,").count(), 40);
     wallet.shell.ok(&send(1, "--name next"));
     assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+}
+
+#[test]
+fn a_cancelled_payroll_is_not_paid_by_a_copy_whose_folder_knows_the_payments_that_took_its_nonces()
+{
+    let wallet = switched();
+    write_payroll(&wallet, "note", &[(100, ""); 3]);
+    leave_open(&wallet, PAYROLL);
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    for amount in 1..=5 {
+        wallet.shell.ok(&send(amount, "--record other"));
+    }
+    wallet.shell.ok("cancel run --key my.key");
+    wallet.exit(&PAYROLL.replace("run", "copy --record other"), 5);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_successor_that_was_refused_or_signed_for_a_failed_cancel_is_not_sent_by_the_next_command() {
+    let line = send(1, "--nonce 0 --name invoice");
+    for refused in [&line, "cancel invoice --key my.key"] {
+        let wallet = switched();
+        leave_open(&wallet, &line);
+        rival(&wallet, 0, FUNDS);
+        assert!(!wallet.shell.output(refused).status.success());
+        wallet.chain().deposit(FUNDS);
+        assert!(!wallet.shell.output(&line).status.success());
+        wallet.shell.ok(&send(2, "--name next"));
+        assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+    }
+}
+
+#[test]
+fn a_cancel_whose_payment_lapses_first_does_not_end_the_keys_next_one() {
+    let wallet = switched();
+    leave_open(&wallet, &send(1, "--within 30s --name late"));
+    let last_height = wallet.chain().height() + 29;
+    wallet.chain().full_until = last_height + 3;
+    wallet.shell.ok("cancel late --key my.key");
+    wallet.shell.ok(&send(2, "--name next"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
 }

@@ -1,6 +1,10 @@
 //! What the state machine acts on: real nodes, and the bytes of a run's payments.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    mem,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use kestrel_ledger::{Address, Block, ChainId, Digest, MAX_ROWS, Transfer, Unit, units_signed};
@@ -10,14 +14,13 @@ use tokio::{
 };
 
 use super::{
-    Record, Row, Run, Settlement, Signer,
+    Originals, Record, Row, Run, Settlement, Signer,
     bundle::{Bundle, is_cancel},
-    settler::{Nonces, Open, Settler, Sighting, Start, Succession, World},
+    settler::{Fate, Goal, Nonces, Open, Settler, Sighting, Start, Succession, World},
 };
 use crate::{
-    Client, Ending, Error, ErrorCode, InvalidPayment, RejectCode, RunError, TransferFate,
-    VerifyError, VerifyingClient,
-    params::{CANCELLED_AT_ONCE, HOLDS_TIMEOUT},
+    Client, Ending, Error, ErrorCode, MAX_BATCH, RejectCode, RunError, TransferFate, VerifyError,
+    VerifyingClient, params::HOLDS_TIMEOUT,
 };
 
 /// The reference of the payments to oneself that use up the other nonces of a split which has lost its first.
@@ -30,7 +33,7 @@ pub(super) enum Aim<'a> {
     /// Nor is any payment, but only what fills a [gap](Courier::gap).
     SeeThrough(&'a dyn Signer),
     Pay(&'a dyn Signer),
-    /// Cancels are sent in the place of the payments. Those are still signed anew, as a copy would do.
+    /// See [`Goal::Cancel`].
     Cancel(&'a dyn Signer),
 }
 
@@ -41,6 +44,14 @@ impl<'a> Aim<'a> {
             Self::Pay(signer) | Self::Cancel(signer) => Some(signer),
         }
     }
+}
+
+/// What the newest wave of successors has replaced, until that is admitted.
+#[derive(Default)]
+struct Replaced {
+    /// Each lost row with its place.
+    rows: Vec<(usize, Row)>,
+    no_successor_from: Option<u64>,
 }
 
 pub(super) struct Courier<'a, R> {
@@ -61,8 +72,10 @@ pub(super) struct Courier<'a, R> {
     /// The last block that was read, and the records of the sender's units in it by their first nonces.
     block: (u64, Digest),
     found: BTreeMap<u64, Vec<Transfer>>,
-    /// Whether a row has been found to have lost to a cancel.
-    is_cancelled: bool,
+    originals: Option<Originals>,
+    replaced: Replaced,
+    /// The cancels that are signed, by their first and last nonces. A device takes long for each.
+    cancels: BTreeMap<(u64, u64), Vec<Transfer>>,
     /// The node that took the last submission.
     holder: Option<Client>,
     offers: JoinSet<()>,
@@ -70,6 +83,8 @@ pub(super) struct Courier<'a, R> {
     pub unproven: Vec<(Nonces, Error)>,
     /// The sender's next nonce before anything was sent.
     pub first_seen: Option<u64>,
+    /// Whether the record has allowed any payment to be sent.
+    pub has_admitted: bool,
 }
 
 impl<'a, R: Record> Courier<'a, R> {
@@ -83,6 +98,10 @@ impl<'a, R: Record> Courier<'a, R> {
         Self {
             places: unpaid.map(|(at, row)| (row.transfer.nonce, at)).collect(),
             reports: aim.signer().is_some() || record.is_none(),
+            originals: record
+                .as_ref()
+                .and_then(|it| it.originals())
+                .filter(|_| run.knows_successors),
             client,
             run,
             record,
@@ -92,11 +111,13 @@ impl<'a, R: Record> Courier<'a, R> {
             began: Instant::now(),
             block: (0, Digest([0; 32])),
             found: BTreeMap::new(),
-            is_cancelled: false,
+            replaced: Replaced::default(),
+            cancels: BTreeMap::new(),
             holder: None,
             offers: JoinSet::new(),
             unproven: Vec::new(),
             first_seen: None,
+            has_admitted: false,
         }
     }
 
@@ -105,11 +126,9 @@ impl<'a, R: Record> Courier<'a, R> {
         let mut unpaid = Vec::from_iter(self.run.rows().filter(|it| !it.is_paid()));
         unpaid.sort_by_key(|it| it.transfer.nonce);
         let (open, lost): (Vec<_>, _) = unpaid.into_iter().partition(|it| it.outcome().is_none());
-        let originals = self.record.as_ref().and_then(|it| it.originals());
         let succession = Succession {
             lost: lost.iter().map(|it| it.transfer.nonce).collect(),
             highest: self.run.last_nonce(),
-            originals: originals.filter(|_| self.run.knows_successors),
         };
         let signs_anew = self.aim.signer().is_some() && !self.run.keeps_loss();
         if open.is_empty() && (lost.is_empty() || !signs_anew) {
@@ -122,13 +141,26 @@ impl<'a, R: Record> Courier<'a, R> {
         };
         let start = Start {
             open: open.into_iter().map(as_open).collect(),
+            goal: if let Aim::Cancel(_) = self.aim { Goal::Cancel } else { Goal::Pay },
             nodes: self.client.nodes.all().len(),
             patience_ms: self.client.retry_timeout.as_millis().try_into().unwrap_or(u64::MAX),
             settled_at: self.run.settled_at().unwrap_or(0),
             depth,
             succession: signs_anew.then_some(succession),
         };
-        Settler::run(self, start).await
+        let delivered = Settler::run(self, start).await;
+        self.take_back_unsent();
+        delivered
+    }
+
+    /// Drops a wave of successors that was refused, or signed only to be cancelled, unless all of it is settled. Saved
+    /// as open, it would be sent by the key's next command. It goes whole, so that it is derived again as one wave.
+    fn take_back_unsent(&mut self) {
+        let Replaced { rows, no_successor_from } = mem::take(&mut self.replaced);
+        if rows.iter().any(|(at, _)| self.run.row_mut(*at).outcome().is_none()) {
+            rows.into_iter().for_each(|(at, lost)| *self.run.row_mut(at) = lost);
+            self.run.no_successor_from = no_successor_from;
+        }
     }
 
     fn sender(&self) -> Address {
@@ -144,16 +176,24 @@ impl<'a, R: Record> Courier<'a, R> {
     }
 
     /// What is sent for these payments.
-    fn records(&mut self, nonces: Nonces) -> Result<Vec<Transfer>, Error> {
-        if let Aim::Cancel(signer) = self.aim {
-            let last = *nonces.end().min(&(self.next + CANCELLED_AT_ONCE - 1));
-            return Bundle::to_oneself(signer, &self.chain(), self.next..=last, None);
-        }
-        Ok(self
-            .places
-            .range(nonces)
-            .flat_map(|(_, at)| self.run.row_mut(*at).records().to_vec())
-            .collect())
+    fn records(&mut self, nonces: Nonces) -> Vec<Transfer> {
+        let places = self.places.range(nonces);
+        places.flat_map(|(_, at)| self.run.row_mut(*at).records().to_vec()).collect()
+    }
+
+    /// The records of each cancel for these nonces.
+    fn cancels(&mut self, nonces: Nonces) -> Result<Vec<Vec<Transfer>>, Error> {
+        let (signer, chain) = (self.aim.signer().expect("a cancel has a signer"), self.chain());
+        let cancel = |first: u64| {
+            let last = first.saturating_add(MAX_ROWS as u64 - 1).min(*nonces.end());
+            Ok(match self.cancels.entry((first, last)) {
+                Entry::Occupied(signed) => signed.get().clone(),
+                Entry::Vacant(new) => {
+                    new.insert(Bundle::to_oneself(signer, &chain, first..=last, None)?).clone()
+                }
+            })
+        };
+        nonces.clone().step_by(MAX_ROWS).map(cancel).collect()
     }
 
     /// The nonces that a split has left unused by losing its first, if later rows wait for them.
@@ -166,19 +206,6 @@ impl<'a, R: Record> Courier<'a, R> {
         let is_gap = (1..MAX_ROWS as u64).contains(&(first - self.next))
             && self.run.parts().any(|it| it.is_joined);
         is_gap.then(|| (signer, self.next..=first - 1))
-    }
-
-    /// Fails unless a cancel can reach the first open payment, which has this nonce, and the sender can pay for it.
-    async fn admit_cancel(&mut self, nonce: u64) -> Result<(), Error> {
-        let (sender, most) = (self.sender(), MAX_ROWS as u64);
-        if nonce - self.next >= most {
-            return Err(Error::InvalidPayment(InvalidPayment::Uncancellable(self.next)));
-        }
-        let count =
-            self.places.last_key_value().map_or(1, |(last, _)| most.min(last - self.next + 1));
-        // Each payment hands its 1 on to the next, so the others cost what a seal does.
-        let (verified, _) = self.client.funded(&sender, &[(sender, 1)], count).await?;
-        self.client.require_bundles(verified.height)
     }
 }
 
@@ -198,9 +225,6 @@ impl<R: Record> World for Courier<'_, R> {
 
     async fn admit(&mut self, next: u64) -> Result<(), Error> {
         let Some((&nonce, &at)) = self.places.range(next..).next() else { return Ok(()) };
-        if let Aim::Cancel(_) = self.aim {
-            return self.admit_cancel(nonce).await;
-        }
         let (sender, is_filled, run) = (self.sender(), self.gap().is_some(), &mut *self.run);
         let Some(record) = &mut self.record else { return Ok(()) };
         if nonce != next && !is_filled {
@@ -209,14 +233,16 @@ impl<R: Record> World for Courier<'_, R> {
         if run.row_mut(at).origin.is_some() {
             run.checkpoint = Some(self.client.trust().checkpoint_at(run.row_mut(at).unused_at));
         }
-        if !std::mem::take(&mut run.is_funded) {
+        if !mem::take(&mut run.is_funded) {
             let may_be_made = |row: &&Row| row.transfer.nonce >= next || row.outcome().is_some();
             let due = Vec::from_iter(run.due().filter(may_be_made));
             let rows =
                 Vec::from_iter(due.iter().flat_map(|it| it.parts()).map(|it| (it.to, it.amount)));
             self.client.funded(&sender, &rows, due.iter().map(|it| it.seals()).sum()).await?;
         }
-        Ok(record.before_sending(run).map_err(RunError::Record)?)
+        record.before_sending(run).map_err(RunError::Record)?;
+        (self.replaced, self.has_admitted) = (Replaced::default(), true);
+        Ok(())
     }
 
     async fn submit(&mut self, nonces: Nonces, can_spare: bool) -> Result<Option<u64>, Error> {
@@ -224,16 +250,16 @@ impl<R: Record> World for Courier<'_, R> {
             let filler = Bundle::to_oneself(signer, &self.chain(), gap, FILLER.parse().ok())?;
             self.client.hand_over(&filler, false, |_| Ok(())).await?;
         }
-        let (last, batch) = (*nonces.end(), self.records(nonces)?);
+        let batch = self.records(nonces);
         let taken = self.client.hand_over(&batch, can_spare, |_| Ok(())).await?;
         Ok(taken.map(|(node, nonce)| {
             self.holder = Some(node);
-            if let Aim::Cancel(_) = self.aim { last } else { nonce }
+            nonce
         }))
     }
 
     fn offer(&mut self, node: usize, nonces: Nonces, times: usize) {
-        let (node, batch) = (self.client.nodes.nth(node), self.records(nonces).unwrap_or_default());
+        let (node, batch) = (self.client.nodes.nth(node), self.records(nonces));
         while self.offers.try_join_next().is_some() {}
         self.offers.spawn(async move {
             for _ in 0..times {
@@ -243,10 +269,11 @@ impl<R: Record> World for Courier<'_, R> {
     }
 
     async fn holds(&mut self, nonce: u64) -> bool {
-        // Cancels and fillers depend on the sender's next nonce, so they are sent after each block.
-        let (id, is_other) =
-            (self.row(nonce).id(), matches!(self.aim, Aim::Cancel(_)) || self.gap().is_some());
-        let Some(node) = self.holder.as_ref().filter(|_| !is_other) else { return false };
+        // Fillers depend on the sender's next nonce, so they are sent after each block.
+        let id = self.row(nonce).id();
+        let Some(node) = self.holder.as_ref().filter(|_| self.gap().is_none()) else {
+            return false;
+        };
         let fate = timeout(HOLDS_TIMEOUT, node.transfer(&id)).await;
         matches!(fate, Ok(Ok(TransferFate::Pending | TransferFate::Final { .. })))
     }
@@ -278,7 +305,7 @@ impl<R: Record> World for Courier<'_, R> {
         Ok(nonces.clone().min().zip(nonces.max()).map(|(low, high)| low..=high))
     }
 
-    fn settle(&mut self, nonce: u64) -> Result<bool, Error> {
+    fn settle(&mut self, nonce: u64) -> Result<Fate, Error> {
         let (height, chain, own) =
             (self.block.0, self.chain(), self.run.row_mut(self.places[&nonce]));
         let found =
@@ -291,19 +318,28 @@ impl<R: Record> World for Courier<'_, R> {
         if !paid && !units_signed(&chain, [found]) {
             return Err(VerifyError::UnsignedRival.into());
         }
-        if !paid && is_cancel(found) {
-            (own.ended, self.is_cancelled) = (Some((Ending::Cancelled, height)), true);
+        let fate = if !paid && is_cancel(found) {
+            own.ended = Some((Ending::Cancelled, height));
+            Fate::Cancelled
         } else {
             let id = own.id();
             let has_same_id = paid || found.records().iter().any(|it| it.id() == id);
             own.set_outcome(Some(Settlement { paid, height, has_same_id }));
-        }
+            if paid { Fate::Paid } else { Fate::Lost }
+        };
         self.run.block = self.run.block.max(Some(self.block));
         if paid {
             self.places.remove(&nonce);
             self.record.iter_mut().for_each(|it| it.count_unpaid(self.places.len()));
         }
-        Ok(paid)
+        Ok(fate)
+    }
+
+    fn recall_loss(&mut self, nonce: u64) -> Option<u64> {
+        let height = self.originals.as_ref().filter(|it| it.nonces.contains(&nonce))?.height;
+        let row = Some(self.row(nonce)).filter(|it| it.origin.is_some())?;
+        row.set_outcome(Some(Settlement { paid: false, height, has_same_id: false }));
+        Some(height)
     }
 
     fn give_up(&mut self, nonces: Nonces, why: Error) {
@@ -329,19 +365,46 @@ impl<R: Record> World for Courier<'_, R> {
         Open { nonce, unused_at, .. }: Open,
     ) -> Result<Option<u64>, Error> {
         let signer = self.aim.signer().expect("only a run with a signer has a succession");
-        if let Some(ended) = self.is_cancelled.then(|| self.run.failure()).flatten() {
-            return Err(ended);
+        let (chain, at) = (self.chain(), self.places[&lost]);
+        let last_signed = self.replaced.rows.last().map(|(at, _)| self.run.row_mut(*at));
+        if last_signed.is_none_or(|it| it.outcome().is_some()) {
+            self.replaced =
+                Replaced { rows: Vec::new(), no_successor_from: self.run.no_successor_from };
         }
-        let (chain, knows_successors) = (self.chain(), self.run.knows_successors);
-        let row = self.row(lost);
-        if let Some(rival) = row.outcome().filter(|it| it.has_same_id && !knows_successors) {
-            return Err(RunError::MaybePaid { height: rival.height, nonce: lost }.into());
-        }
-        row.succeed(signer, &chain, &row.payment().transfer, (nonce, unused_at))?;
-        let (last, at) = (row.last_nonce(), self.places.remove(&lost));
-        self.places.extend(at.map(|at| (nonce, at)));
+        let before = self.run.row_mut(at).clone();
+        self.run.refuse_doubtful_loss(&before)?;
+        let row = self.run.row_mut(at);
+        row.succeed(signer, &chain, &before.transfer, (nonce, unused_at))?;
+        let last = row.last_nonce();
+        self.replaced.rows.push((at, before));
+        self.places.remove(&lost);
+        self.places.insert(nonce, at);
         self.run.no_successor_from = None;
         Ok((last > nonce).then_some(last))
+    }
+
+    async fn admit_cancel(&mut self, nonces: Nonces) -> Result<(), Error> {
+        let (sender, count) = (self.sender(), nonces.end() - nonces.start() + 1);
+        // Each payment hands its 1 on to the next, so the others cost what a seal does.
+        let seals = count - 1 + count.div_ceil(MAX_ROWS as u64);
+        let (verified, _) = self.client.funded(&sender, &[(sender, 1)], seals).await?;
+        self.client.require_bundles(verified.height)
+    }
+
+    async fn cancel(&mut self, nonces: Nonces) -> Result<(), Error> {
+        let cancels = self.cancels(nonces)?;
+        let mut rest = &cancels[..];
+        while !rest.is_empty() {
+            let batch = rest[..rest.len().min(MAX_BATCH / MAX_ROWS)].concat();
+            let taken = self.client.hand_over(&batch, false, |_| Ok(())).await?;
+            let (holder, last) = taken.expect("a node that has no room fails");
+            let given = rest.split_off(..rest.partition_point(|it| it[0].nonce <= last));
+            let given = given.unwrap_or_default().concat();
+            // Any node may hold the payments.
+            let others = self.client.nodes.all().iter().filter(|it| it.url() != holder.url());
+            join_all(others.map(|node| timeout(HOLDS_TIMEOUT, node.submit_bundles(&given)))).await;
+        }
+        Ok(())
     }
 }
 

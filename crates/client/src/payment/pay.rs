@@ -66,7 +66,7 @@ impl VerifyingClient {
     /// that `record` has saved, or with any copy of it: each row is paid once.
     ///
     /// A row is signed anew if it has lost its nonce, or if this chain continues another that had not paid
-    /// it by then. If the run [keeps a loss](Run::keeps_loss), that ends in [`Error::Conflict`] or [`Error::Never`].
+    /// it by then and the run [may be carried over](Run::may_carry_over). If the run [keeps a loss](Run::keeps_loss), that ends in [`Error::Conflict`] or [`Error::Never`].
     pub async fn pay(
         &mut self,
         signer: &dyn Signer,
@@ -114,16 +114,22 @@ impl VerifyingClient {
         if aim.signer().is_some_and(|it| it.address() != run.first.transfer.from) {
             return Err(RunError::Foreign.into());
         }
+        let mut uncarried = None;
         if let Some(ancestor) = self.check_saved(run).await?
             && run.due().next().is_some()
         {
-            self.carry(aim.signer(), run, &ancestor).await?;
+            uncarried = Some(run.clone());
+            self.carry(aim, run, &ancestor).await?;
         }
         let mut courier = Courier::new(self, run, record.as_deref_mut(), aim);
-        let (delivered, unproven) = (courier.deliver(None).await, courier.unproven);
+        let delivered = courier.deliver(None).await;
+        let Courier { unproven, has_admitted, .. } = courier;
+        let is_settled = delivered.is_ok() && unproven.is_empty();
+        if let Some(uncarried) = uncarried.filter(|_| !has_admitted && !is_settled) {
+            *run = uncarried;
+        }
         record.iter_mut().for_each(|it| it.afterwards(run));
-        // That is the refusal to sign anew after a cancel, by when all rows are settled.
-        delivered.or_else(|it| if matches!(it, Error::Never { .. }) { Ok(()) } else { Err(it) })?;
+        delivered?;
         if let Some((_, why)) = unproven.into_iter().min_by_key(|it| is_gone(&it.1)) {
             return Err(if is_gone(&why) { RunError::Dropped.into() } else { why });
         }
@@ -210,6 +216,14 @@ impl VerifyingClient {
                 return Err(RunError::CancelUndone.into());
             }
             run.cut(&ancestor);
+            // A height alone names no block on a chain that has had two histories.
+            if let Some(used) = run.last_used_nonce(&ancestor)
+                && run.block != Some((ancestor.height, ancestor.digest))
+                && self.sender(&run.first.transfer.from, 0).await?.account.unwrap_or_default().nonce
+                    <= used
+            {
+                return Err(RunError::NoTrace(chain).into());
+            }
             return Ok(Some(ancestor));
         }
         if run.checked_on == Some(chain) {
@@ -252,22 +266,33 @@ impl VerifyingClient {
     /// Signs the rows that `ancestor` did not pay for this chain, or ends them, once each is proven unpaid.
     async fn carry(
         &mut self,
-        signer: Option<&dyn Signer>,
+        aim: Aim<'_>,
         run: &mut Run,
         ancestor: &Ancestor,
     ) -> Result<(), Error> {
-        let least = run.least_nonce(ancestor);
+        // An account that was declared lost has begun again at nonce 0, whatever it had paid.
+        let may_be_lost = !self.trust().genesis().has_every_account();
+        let least = if may_be_lost { 0 } else { run.least_nonce(ancestor) };
         let first @ (nonce, _) = self.first_nonce(&run.first.transfer.from, least).await?;
         let genesis = self.trust().genesis();
         let parent = genesis.ancestors().last().unwrap_or(ancestor);
+        let is_too_late = parent == ancestor && run.is_signed_after(ancestor);
+        if may_be_lost && nonce == 0 && !is_too_late || run.last_used_nonce(ancestor) >= Some(nonce)
+        {
+            return Err(RunError::NoTrace(ancestor.chain_id).into());
+        }
         // On a chain between the two, a copy may have paid with any nonce that the key used there.
         if !run.is_unpaid_below(nonce) || (parent != ancestor && nonce > least) {
             return Err(RunError::Undecided(parent.chain_id).into());
         }
-        let Some(signer) = signer.filter(|_| !run.is_signed_for_good()) else {
+        let Some(signer) = aim.signer().filter(|_| !run.is_signed_for_good()) else {
             run.leave_behind(ancestor);
             return Ok(());
         };
+        run.due().try_for_each(|it| run.refuse_doubtful_loss(it))?;
+        if matches!(aim, Aim::Pay(_)) && !run.may_carry_over {
+            return Err(RunError::NotCarried(ancestor.chain_id).into());
+        }
         *run = run.clone().carried(signer, [&ancestor.chain_id, genesis.chain_id()], first)?;
         run.checked_on = Some(*genesis.chain_id());
         Ok(())

@@ -1,8 +1,17 @@
 //! Saving payments before they are sent.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
-use super::{Originals, Run};
+use super::Run;
+
+/// Nonces of a key that all went to payments as they were first signed, and so to no successor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Originals {
+    /// With both ends.
+    pub nonces: RangeInclusive<u64>,
+    /// The block that used the last of them.
+    pub height: u64,
+}
 
 /// Where a [`Run`] is kept, such as a file or a row of a database.
 pub trait Record {
@@ -10,6 +19,7 @@ pub trait Record {
     fn before_sending(&mut self, run: &Run) -> io::Result<()>;
 
     /// Saves what is proven of the run, so that no later try needs those blocks. Losing that costs only time.
+    /// No row in it is open that was signed anew and has not passed [`Self::before_sending`].
     fn afterwards(&mut self, _run: &Run) {}
 
     /// The key's latest nonces that hold no successor, if the record has all of the key's runs.

@@ -10,7 +10,7 @@ use kestrel_ledger::{Ancestor, ChainId, Checkpoint, Digest, Genesis};
 use serde::{Deserialize, Serialize};
 
 use super::{Originals, Part, Row, Settlement, Signer};
-use crate::{Ending, Error};
+use crate::{Ending, Error, RunError};
 
 /// One or more payments of one sender, each of which is made once. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,9 @@ pub struct Run {
     /// Whether this process has just seen that the funds suffice.
     #[serde(skip)]
     pub(super) is_funded: bool,
+    /// The payer's word that what an earlier chain has not paid is still owed, and was never cancelled. It is not saved.
+    #[serde(skip)]
+    pub may_carry_over: bool,
 }
 
 impl Run {
@@ -54,6 +57,7 @@ impl Run {
             block: None,
             checked_on: None,
             is_funded: false,
+            may_carry_over: false,
         })
     }
 
@@ -159,6 +163,16 @@ impl Run {
         self.stays_lost && self.more.is_empty() || self.is_signed_for_good()
     }
 
+    /// Fails if this row has lost its nonce to what may be its own successor, from a release that signed those at random.
+    pub(super) fn refuse_doubtful_loss(&self, row: &Row) -> Result<(), RunError> {
+        match row.lost.filter(|it| it.has_same_id && !self.knows_successors) {
+            Some(rival) => {
+                Err(RunError::MaybePaid { height: rival.height, nonce: row.transfer.nonce })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The rows that are not paid, and may still come to be.
     pub(super) fn due(&self) -> impl Iterator<Item = &Row> {
         let keeps_loss = self.keeps_loss();
@@ -195,6 +209,18 @@ impl Run {
         let used = self.rows().filter(|it| it.used_at().is_some_and(|it| it <= last));
         let next = used.map(|it| it.transfer.nonce + 1);
         next.chain(is_signed_by_then.then_some(first.transfer.nonce)).fold(0, u64::max)
+    }
+
+    /// The highest nonce of a cut run that is saved as used in one of the ancestor's kept blocks.
+    pub(super) fn last_used_nonce(&self, ancestor: &Ancestor) -> Option<u64> {
+        let is_kept = |height| (1..=ancestor.height).contains(&height);
+        let own = self.rows().filter(|it| it.paid_on.is_none());
+        own.filter(|it| it.used_at().is_some_and(is_kept)).map(|it| it.transfer.nonce).max()
+    }
+
+    /// Whether they were first signed once the ancestor's last kept block was final, so that it holds none.
+    pub(super) fn is_signed_after(&self, ancestor: &Ancestor) -> bool {
+        self.rows().all(|it| it.origin.is_none() && it.unused_at >= ancestor.height)
     }
 
     /// Whether no row that is due, nor a successor of it, can have a nonce below `next`.

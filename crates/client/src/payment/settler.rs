@@ -1,9 +1,10 @@
 //! The state machine that gets one sender's payments settled. No I/O.
 //!
 //! It knows payments only by their nonces, and a bundle by its first. Each of its steps is one call to a [`World`], with plain data
-//! both ways, so a run can be written down. `clients/transcripts/` holds such runs, and the Rust and
-//! TypeScript clients must both make exactly those calls.
+//! both ways, so a run can be written down. `clients/transcripts/` holds such runs, and the Rust, TypeScript
+//! and Python clients must all make exactly those calls.
 
+mod cancelling;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -39,8 +40,13 @@ pub(super) trait World {
     async fn locate(&mut self, nonce: u64, asks_all: bool) -> Vec<u64>;
     /// The nonces that the sender has used in a block. If it `is_hasty`, each node is asked only once.
     async fn read(&mut self, height: u64, is_hasty: bool) -> Result<Option<Nonces>, Error>;
-    /// Settles a payment by the last block that was read, which has used its nonce. True if it is paid.
-    fn settle(&mut self, nonce: u64) -> Result<bool, Error>;
+    /// Settles a payment by the last block that was read, which has used its nonce.
+    fn settle(&mut self, nonce: u64) -> Result<Fate, Error>;
+    /// Settles a payment whose nonce is used as lost, if the caller's own records prove that. Returns a height
+    /// that no nonce beyond those records was used below. Transcripts have no such records.
+    fn recall_loss(&mut self, _nonce: u64) -> Option<u64> {
+        None
+    }
     /// These payments stay open: their nonces are used, but for this reason no block shows by what.
     fn give_up(&mut self, nonces: Nonces, why: Error);
     /// Ends a payment whose last height has come, if a poll shows that its nonce is still unused. False if it is used.
@@ -48,6 +54,33 @@ pub(super) trait World {
     /// Puts a successor in the place of the payment that has lost the nonce `lost`. Returns its last nonce, if it
     /// takes several.
     fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<Option<u64>, Error>;
+    /// Fails unless the sender can pay for cancels of all these nonces.
+    async fn admit_cancel(&mut self, nonces: Nonces) -> Result<(), Error>;
+    /// Gives every node the cancels of all these nonces, cut into bundles from the first on. It returns once one
+    /// node has them all, and each other has them too or is slow.
+    async fn cancel(&mut self, nonces: Nonces) -> Result<(), Error>;
+}
+
+/// What has used a payment's nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Fate {
+    /// The payment itself.
+    Paid,
+    /// Another payment.
+    Lost,
+    /// A cancel. That ends all signing anew, for the other payments too.
+    Cancelled,
+}
+
+/// What is sent for the open payments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Goal {
+    #[default]
+    Pay,
+    /// Cancels in their place. Lost ones still get successors, as in any copy, and those are cancelled.
+    Cancel,
 }
 
 /// A payment that is not settled.
@@ -71,21 +104,14 @@ pub(super) struct Sighting {
     pub signers: u64,
 }
 
-/// Nonces of a key that all went to payments as they were first signed, and so to no successor.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-pub struct Originals {
-    /// With both ends.
-    pub nonces: RangeInclusive<u64>,
-    /// The block that used the last of them.
-    pub height: u64,
-}
-
 /// What the machine starts from.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Start {
     /// In the order of their nonces.
     pub open: VecDeque<Open>,
+    #[serde(default)]
+    pub goal: Goal,
     /// How many URLs there are.
     pub nodes: usize,
     /// It fails once no payment has been settled for so long.
@@ -101,14 +127,15 @@ pub(super) struct Start {
 
 /// Successors take the nonces after the highest so far, in the order of the losses, even if those are
 /// used: a copy of the payments may have paid the same bytes with them.
+///
+/// They are signed in *waves*, each only once all payments before it are settled. So a cancel that ends one wave
+/// is seen by every copy before that signs the next.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Succession {
     /// The nonces that are lost, in order.
     pub lost: VecDeque<u64>,
     pub highest: u64,
-    /// Their blocks need not be read.
-    pub originals: Option<Originals>,
 }
 
 /// The wait for the first open payment.
@@ -134,6 +161,8 @@ pub(super) struct Settler<'a, W> {
     /// The highest nonce that a node has been given and should still hold, and the highest ever given.
     given: Option<u64>,
     most_given: Option<u64>,
+    /// The highest nonce of a cancel that a node has been given.
+    cancelled: Option<u64>,
     /// It halves while a node has no room for it, and doubles as payments are settled.
     window: usize,
     /// The node that had the last offer.
@@ -155,6 +184,7 @@ impl<'a, W: World> Settler<'a, W> {
             is_admitted: false,
             given: None,
             most_given: None,
+            cancelled: None,
             window: PAYMENTS_IN_FLIGHT,
             turn: 0,
             wait: Wait::default(),
@@ -163,10 +193,9 @@ impl<'a, W: World> Settler<'a, W> {
         loop {
             match settler.task.open.front().copied() {
                 Some(first) if first.nonce < settler.sender.nonce => settler.settle_used().await?,
-                Some(first) if first.last_height.is_some_and(|it| it <= settler.sender.height) => {
-                    settler.lapse(first).await?
-                }
+                Some(first) if settler.may_lapse(first) => settler.lapse(first).await?,
                 Some(_) if !settler.is_admitted => settler.admit().await?,
+                Some(_) if settler.task.goal == Goal::Cancel => settler.cancel().await?,
                 Some(first) => settler.send(first).await?,
                 None if settler.sign_anew()? => {}
                 None => return Ok(()),
@@ -189,7 +218,11 @@ impl<'a, W: World> Settler<'a, W> {
 
     async fn admit(&mut self) -> Result<(), Error> {
         let next = self.sender.nonce;
-        let Err(refusal) = self.world.admit(next).await else {
+        let admitted = match self.task.goal {
+            Goal::Pay => self.world.admit(next).await,
+            Goal::Cancel => self.admit_cancel().await,
+        };
+        let Err(refusal) = admitted else {
             self.is_admitted = true;
             self.wait_anew();
             return Ok(());
@@ -197,6 +230,12 @@ impl<'a, W: World> Settler<'a, W> {
         // Payments that were made meanwhile have left the balance, and must not be counted again.
         let has_moved = self.look(0).await.is_ok() && self.sender.nonce != next;
         if has_moved { Ok(()) } else { Err(refusal) }
+    }
+
+    /// A cancel has no deadline. If it were left with a node, it would end the key's next payment.
+    fn may_lapse(&self, first: Open) -> bool {
+        first.last_height.is_some_and(|it| it <= self.sender.height)
+            && Some(first.nonce) > self.cancelled
     }
 
     async fn lapse(&mut self, first: Open) -> Result<(), Error> {
@@ -285,7 +324,10 @@ impl<'a, W: World> Settler<'a, W> {
     /// Settles the first open payment, whose nonce is used, or gives it up.
     async fn settle_used(&mut self) -> Result<(), Error> {
         let first = self.task.open[0];
-        if !(self.has_read(first.nonce) && self.block.0 > first.unused_at)
+        if let Some(height) = self.world.recall_loss(first.nonce) {
+            self.close_first(Fate::Lost, height);
+            self.unused_at = height.saturating_sub(1);
+        } else if !(self.has_read(first.nonce) && self.block.0 > first.unused_at)
             && let Err((count, why)) = self.search(first).await
         {
             self.world.give_up(self.nonces(0, count), why);
@@ -293,15 +335,23 @@ impl<'a, W: World> Settler<'a, W> {
             // Which nonce a successor takes now depends on outcomes that are not known.
             self.task.succession = None;
         } else {
-            if !self.world.settle(first.nonce)? {
-                self.task.succession.iter_mut().for_each(|it| it.lost.push_back(first.nonce));
-            }
-            self.task.open.pop_front();
-            self.task.settled_at = self.task.settled_at.max(self.block.0);
+            let fate = self.world.settle(first.nonce)?;
+            self.close_first(fate, self.block.0);
             self.unused_at = self.block.0;
         }
         self.wait_anew();
         Ok(())
+    }
+
+    fn close_first(&mut self, fate: Fate, height: u64) {
+        let Start { open, succession, settled_at, .. } = &mut self.task;
+        let nonce = open.pop_front().map(|it| it.nonce);
+        match fate {
+            Fate::Paid => {}
+            Fate::Lost => succession.iter_mut().for_each(|it| it.lost.extend(nonce)),
+            Fate::Cancelled => *succession = None,
+        }
+        *settled_at = height.max(*settled_at);
     }
 
     /// Once no payment is open, signs successors for the lost ones. False if there is none.
@@ -318,16 +368,7 @@ impl<'a, W: World> Settler<'a, W> {
             };
             let successor = Open { nonce, unused_at, last_height: None };
             succession.highest = self.world.sign_anew(lost, successor)?.unwrap_or(nonce);
-            // None is skipped behind a successor whose fate is unknown.
-            match succession.originals.as_ref().filter(|it| it.nonces.contains(&nonce)) {
-                Some(originals) if open.is_empty() => {
-                    succession.lost.push_back(nonce);
-                    if nonce == *originals.nonces.end() {
-                        *settled_at = originals.height;
-                    }
-                }
-                _ => open.push_back(successor),
-            }
+            open.push_back(successor);
         }
         (self.is_admitted, self.unused_at) = (false, 0);
         Ok(!open.is_empty())

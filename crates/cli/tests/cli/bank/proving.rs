@@ -228,7 +228,8 @@ fn refounding_old_receipts_verify_lost_ones_do_not_and_no_deadline_is_signed_ane
     fleet.start(0..=FOLLOWER);
     let shell = &fleet.shell;
     never(shell, &hurried, "has ended without it");
-    ["kept", "lost"].into_iter().for_each(|it| drop(shell.ok(&send(it))));
+    shell.ok(&send("kept"));
+    shell.ok(&format!("{} --carry-over", send("lost")));
     never(shell, &hurried, "has ended without it");
     assert_eq!(balance(shell, &shop), 10);
     for file in ["kept", "lost"] {

@@ -105,7 +105,7 @@ impl World for Replay {
         Ok(nonces.map(|[first, last]| first..=last))
     }
 
-    fn settle(&mut self, nonce: u64) -> Result<bool, Error> {
+    fn settle(&mut self, nonce: u64) -> Result<Fate, Error> {
         self.call(json!(["settle", nonce]))
     }
 
@@ -120,13 +120,21 @@ impl World for Replay {
     fn sign_anew(&mut self, lost: u64, successor: Open) -> Result<Option<u64>, Error> {
         self.call(json!(["sign_anew", lost, successor]))
     }
+
+    async fn admit_cancel(&mut self, nonces: Nonces) -> Result<(), Error> {
+        self.call(json!(["admit_cancel", ends(nonces)]))
+    }
+
+    async fn cancel(&mut self, nonces: Nonces) -> Result<(), Error> {
+        self.call(json!(["cancel", ends(nonces)]))
+    }
 }
 
 #[tokio::test]
 async fn each_transcript_is_replayed() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../clients/transcripts");
-    for file in ["sending.json", "searching.json", "successors.json", "deadlines.json"] {
-        let text = fs::read_to_string(folder.join(file)).unwrap();
+    for file in ["sending", "searching", "successors", "deadlines", "cancels"] {
+        let text = fs::read_to_string(folder.join(file).with_extension("json")).unwrap();
         let transcripts: Vec<Transcript> = serde_json::from_str(&text).unwrap();
         assert!(!transcripts.is_empty());
         for Transcript { about, start, steps, end } in transcripts {
