@@ -143,7 +143,7 @@ groups:
         annotations: {summary: "{{ $labels.archive }} fails, or is not independent of another archive. Old blocks may have one copy left. The node's log says why."}
 
       - alert: KestrelArchiveBehind
-        # It trails the tip by under 50 blocks.
+        # It counts from the oldest block that the archive lacks, which trails the tip by under 50.
         expr: kestrel_archive_missing_blocks > 60
         for: 30m
         labels: {severity: ticket}

@@ -4,6 +4,8 @@
 given each of its blocks back. A block that a client asks for and the disk lacks is fetched, from an archive or a peer.**
 Nothing about an archive is saved on the node, and no listing or claim ever deletes anything.
 
+How places are told apart, and objects with fewer than 16 blocks, [have changed since](what-an-archive-is-and-has.md).
+
 ## The problem
 
 An independent tester (a model) operated `728ee5cb` and found three things.

@@ -1,24 +1,28 @@
 //! Leaves old blocks to [archives](crate::offsite), which are trusted no more than a peer.
 //!
-//! `tend` keeps each whole, `prune` deletes this node's files once two places have been read back, and
-//! [`crate::demand`] reads from them. See journal/chain/archives-off-the-disk.md.
+//! `watch` finds out what each has, `tend` keeps it whole, one `object` at a time, and `prune` deletes this node's files
+//! once two places have been read back. [`crate::demand`] reads from them. See journal/chain/archives-off-the-disk.md.
 
+mod object;
 mod prune;
 mod tend;
+mod watch;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use kestrel_gates::{
     Listed,
     copies::{Set, without},
 };
-use parking_lot::Mutex;
 pub(crate) use prune::read_back;
 
 use crate::{
-    archive::{length, set_of},
+    archive::set_of,
     chain::Chain,
-    offsite::{Remote, Setup, place::Place},
+    offsite::{Remote, Setup, place::Place, site::Site},
     shared::Shared,
 };
 
@@ -34,8 +38,8 @@ pub struct Archives {
     pub bound: u64,
     /// So many of the newest blocks are on this node's disk in any case.
     pub newest: u64,
-    /// The device of that disk. A folder on it is no archive.
-    pub own_device: Option<u64>,
+    /// A folder on that disk. No folder there, or on the system's disk, is an archive.
+    pub own_disk: Option<PathBuf>,
 }
 
 /// The room that the blocks take, and the state of the archives.
@@ -60,7 +64,8 @@ pub struct ArchiveState {
     pub name: String,
     /// Why it cannot be used now, or is no copy of its own.
     pub problem: Option<String>,
-    /// How many final blocks it lacks, the newest too. `None` until it has been listed.
+    /// How many final blocks there are from the oldest that it lacks, so that no hole passes for the usual lag. Blocks
+    /// that are declared lost count only if another place has them. `None` until it has been listed.
     pub missing_blocks: Option<u64>,
 }
 
@@ -91,13 +96,15 @@ impl Shared {
     }
 
     /// The old blocks that it does not fetch unasked. One archive is enough, since the other places are filled from
-    /// that directly, and an outage must not make it copy the history.
+    /// that directly. An outage makes it copy no more of the history than its bound allows.
     pub(crate) fn left_to_archives(&self) -> Set {
         let remotes = self.offsite.remotes();
-        if self.offsite.bound().is_none() || remotes.len() + self.copies.keepers.lock().len() < 2 {
+        let has_two_places = remotes.len() + self.copies.keepers.lock().len() >= 2;
+        let Some(bound) = self.offsite.bound().filter(|_| has_two_places) else {
             return Set::new();
-        }
-        let in_one: Set = remotes.iter().flat_map(|it| it.may_hold()).collect();
+        };
+        let has_room = self.offsite.bytes.load(Relaxed) < bound;
+        let in_one: Set = remotes.iter().flat_map(|it| it.may_hold(has_room)).collect();
         &(&in_one & &self.old_heights()) | self.archived().heights()
     }
 }
@@ -105,20 +112,22 @@ impl Shared {
 impl Chain {
     /// From now on it keeps these archives whole, and reads from them. Call it once, before any backfill.
     pub fn use_archives(&self, archives: Archives) {
-        let (shared, Archives { places, bound, newest, own_device }) = (&self.shared, archives);
-        let remote = |place| {
-            let mark =
-                format!("{}/marks/{:032x}", self.genesis().chain_id(), rand::random::<u128>());
-            Arc::new(Remote { place, mark, known: Mutex::default() })
+        let (shared, Archives { places, bound, newest, own_disk }) = (&self.shared, archives);
+        if places.is_empty() {
+            return;
+        }
+        let remote = |place| Arc::new(Remote::new(place, self.genesis().chain_id()));
+        let setup = Setup {
+            remotes: places.into_iter().map(remote).collect(),
+            bound: shared.keep_blocks.xor(Some(bound)),
+            newest,
+            own: own_disk.as_deref().map(Site::of_node).unwrap_or_default(),
         };
-        let (remotes, bound) =
-            (Vec::from_iter(places.into_iter().map(remote)), shared.keep_blocks.xor(Some(bound)));
-        if remotes.is_empty()
-            || shared.offsite.setup.set(Setup { remotes, bound, newest, own_device }).is_err()
-        {
+        if shared.offsite.setup.set(setup).is_err() {
             return;
         }
         for remote in shared.offsite.remotes() {
+            self.spawn(watch::run(shared.clone(), remote.clone()));
             self.spawn(tend::run(shared.clone(), remote.clone()));
         }
         self.spawn(prune::run(shared.clone()));
@@ -127,14 +136,17 @@ impl Chain {
 
     /// It never waits.
     pub fn history_report(&self) -> HistoryReport {
-        let (offsite, all) = (&self.shared.offsite, set_of(1..=self.shared.height()));
+        let (offsite, tip) = (&self.shared.offsite, self.shared.height());
+        let lost = self.shared.copies.declared_lost.lock().clone();
+        let all = without(set_of(1..=tip), &without(lost, &offsite.held_by_any()));
         let state = |remote: &Arc<Remote>| {
             let (missing, known) = (without(all.clone(), &remote.held()), remote.known.lock());
-            let twin = known.twin.as_ref().map(|it| format!("it is not independent of {it}"));
+            let twin = known.twins.first().map(|it| format!("it is not independent of {}", it.0));
+            let behind = missing.first().map_or(0, |oldest| tip + 1 - oldest.start());
             ArchiveState {
                 name: remote.place.to_string(),
-                problem: known.failure.clone().or(twin),
-                missing_blocks: known.is_listed.then(|| missing.iter().map(length).sum()),
+                problem: known.troubles.values().next().cloned().or(twin),
+                missing_blocks: known.is_listed.then_some(behind),
             }
         };
         HistoryReport {

@@ -3,7 +3,7 @@
 //! It stays in memory for a while and is not written, so no client can fill the disk. Nor can one fill the link, since
 //! all of them share one rate.
 
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -17,7 +17,10 @@ use crate::{
     demanded::Asker,
     error::{Absent, Fault},
     history::{URGENT, download, link_down_to, shortcut},
-    offsite::{Remote, pack},
+    offsite::{
+        Found, Remote, Trouble,
+        pack::{self, Object},
+    },
     params::{DEMAND_PATIENCE, HEDGE, MAX_LIES},
     record::Record,
     shared::Shared,
@@ -162,28 +165,66 @@ async fn from_archive(
     height: u64,
     asker: Asker,
 ) -> Option<Record> {
-    let name = pack::name(shared.genesis.chain_id(), height);
+    for object in remote.objects_with(height) {
+        let (bytes, start) = read_part(shared, &remote, object, height, asker).await?;
+        let others = pack::around(height).filter(|it| *it != height);
+        let others = others.filter_map(|at| Some((at, pack::record_in(&start, at)?))).collect();
+        match take(shared, (height, bytes), others, asker).await {
+            Err(fault) if fault.is_lie() => {}
+            taken => return taken.ok(),
+        }
+    }
+    remote.doubt(height);
+    None
+}
+
+/// What an `object` has in the place of the record of `height`, which may be nothing, and the start of the object.
+/// `None` if the archive does not answer in time.
+async fn read_part(
+    shared: &Shared,
+    remote: &Remote,
+    object: Object,
+    height: u64,
+    asker: Asker,
+) -> Option<(Bytes, Bytes)> {
+    let name = object.name(shared.genesis.chain_id());
     let get = async |part: std::ops::Range<usize>| {
-        shared.charge(asker, part.len());
-        remote.place.get(&name, Some(part)).await.ok()
+        shared.charge(asker, remote.place.cost(&part));
+        match remote.read(&name, Some(part)).await.ok()? {
+            Found::Bytes(bytes, size) => Some((bytes, size)),
+            Found::Unreadable(error) if error.kind() == ErrorKind::TimedOut => None,
+            Found::Absent | Found::Unreadable(_) => Some(Default::default()),
+        }
     };
-    let (mut start, size) = get(0..FIRST_BYTES).await?.unwrap_or_default();
+    let (mut start, size) = get(0..FIRST_BYTES).await?;
     if (start.len() + 1..=WHOLE_BYTES).contains(&size) {
-        start = get(0..size).await?.unwrap_or_default().0;
+        start = get(0..size).await?.0;
     }
     let mut bytes = pack::record_in(&start, height);
     if let Some(part) =
         pack::place_of(height, &start).filter(|it| bytes.is_none() && it.end <= size)
     {
-        bytes = get(part).await?.map(|it| it.0);
+        bytes = Some(get(part).await?.0);
     }
-    let others = pack::around(height).filter(|it| *it != height);
-    let others = others.filter_map(|at| Some((at, pack::record_in(&start, at)?))).collect();
-    let taken = take(shared, (height, bytes.unwrap_or_default()), others, asker).await;
-    if taken.as_ref().is_err_and(Fault::is_lie) {
-        remote.doubt(height..=height);
-    }
-    taken.ok()
+    Some((bytes.unwrap_or_default(), start))
+}
+
+/// Whether a client would get this block, which the archive has just given in a whole object. If not, that is reported.
+pub(crate) async fn is_served(shared: &Arc<Shared>, remote: &Remote, height: u64) -> bool {
+    let serve = async {
+        for object in remote.objects_with(height) {
+            if let Some((bytes, _)) = read_part(shared, remote, object, height, Asker::Node).await
+                && shared.blocking(move |it| it.verify_record(height, bytes).is_ok()).await
+            {
+                return true;
+            }
+        }
+        false
+    };
+    let is_served = timeout(DEMAND_PATIENCE, serve).await.unwrap_or(false);
+    let why = "it gives whole objects, but a part of one comes wrong, late or not at all";
+    remote.report(Trouble::Serving, (!is_served).then_some(why));
+    is_served
 }
 
 /// A stream wants the next blocks too, so it asks for as many as would have fitted the last reply.

@@ -2,31 +2,29 @@
 //!
 //! It is never saved, and nothing is deleted on its word. [`crate::archiving`] keeps it up to date.
 
+mod listing;
 pub(crate) mod pack;
 pub(crate) mod place;
+mod remote;
+pub(crate) mod site;
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::HashMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64},
     },
 };
 
-use kestrel_gates::{
-    CLAIM_LASTS, Listed, ReadBack,
-    copies::{Set, without},
-};
+use kestrel_gates::{CLAIM_LASTS, Listed, ReadBack, copies::Set};
 use kestrel_ledger::MeshKey;
 use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use self::place::{Place, Site};
-use crate::{
-    archive::{Heights, set_of},
-    params::LISTING_LASTS,
-};
+pub(crate) use self::remote::{Found, Known, Remote, Trouble};
+use self::site::Site;
+use crate::params::LISTING_LASTS;
 
 #[derive(Default)]
 pub(crate) struct Offsite {
@@ -45,63 +43,15 @@ pub(crate) struct Setup {
     pub(crate) remotes: Vec<Arc<Remote>>,
     pub(crate) bound: Option<u64>,
     pub(crate) newest: u64,
-    pub(crate) own_device: Option<u64>,
-}
-
-/// One archive.
-pub(crate) struct Remote {
-    pub(crate) place: Place,
-    /// The name of an object that this process writes here and nowhere else. It exposes a second name for this
-    /// place, a mirror of it, and a place that has been swapped for another.
-    pub(crate) mark: String,
-    pub(crate) known: Mutex<Known>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Known {
-    /// When the mark was written. Nothing that was read before then need still be there.
-    pub(crate) marked: Option<Instant>,
-    /// When the mark was last sought, if it was found.
-    pub(crate) seen: Option<Instant>,
-    pub(crate) site: Option<Site>,
-    /// The marks of the archives that are on another site, and were looked for here in vain.
-    pub(crate) apart_from: BTreeSet<String>,
-    /// The name of an archive that is not.
-    pub(crate) twin: Option<String>,
-    pub(crate) is_listed: bool,
-    /// The heights of the objects that exist.
-    pub(crate) listed: Set,
-    /// Those of them that a read has not given.
-    pub(crate) bad: Set,
-    pub(crate) failure: Option<String>,
-}
-
-impl Remote {
-    pub(crate) fn held(&self) -> Set {
-        let known = self.known.lock();
-        without(known.listed.clone(), &known.bad)
-    }
-
-    pub(crate) fn may_hold(&self) -> Set {
-        let is_listed = self.known.lock().is_listed;
-        if is_listed { self.held() } else { set_of(1..=u64::MAX) }
-    }
-
-    pub(crate) fn is_failing(&self) -> bool {
-        self.known.lock().failure.is_some()
-    }
-
-    /// Has these heights read again, and written again if need be.
-    pub(crate) fn doubt(&self, heights: Heights) {
-        self.known.lock().bad.insert(heights);
-    }
+    /// A folder that shares any of it is no archive.
+    pub(crate) own: Site,
 }
 
 /// The heights that two independent places hold, if the `archives` and the `keepers` hold these.
 pub(crate) fn twice(archives: &[(&Remote, Set)], keepers: &[(MeshKey, Set)]) -> Set {
     let knows = |one: &Remote, other: &Remote| one.known.lock().apart_from.contains(&other.mark);
     let mut found = Set::new();
-    for (one, held) in archives.iter().filter(|it| it.0.known.lock().marked.is_some()) {
+    for (one, held) in archives.iter().filter(|it| it.0.is_marked()) {
         let others = archives.iter().filter(|it| knows(one, it.0) && knows(it.0, one));
         let others = others.map(|it| &it.1).chain(keepers.iter().map(|it| &it.1));
         others.for_each(|other| found.extend(held & other));
@@ -128,6 +78,17 @@ impl Offsite {
         recent.map(|(peer, it)| (peer.clone(), (it.1, it.2.clone()))).collect()
     }
 
+    /// What any archive or keeper is known to hold.
+    pub(crate) fn held_by_any(&self) -> Set {
+        let kept = Set::from_iter(self.keepers().into_values().flat_map(|it| it.1));
+        &kept | &self.remotes().iter().flat_map(|it| it.held()).collect()
+    }
+
+    /// What an archive lists, and has not given.
+    pub(crate) fn doubted_by_any(&self) -> Set {
+        self.remotes().iter().flat_map(|it| it.known.lock().listing.doubted().clone()).collect()
+    }
+
     /// The heights that two independent places list. One that has stopped answering may be gone for good.
     pub(crate) fn listed_twice(&self) -> Listed {
         let answers =
@@ -138,7 +99,7 @@ impl Offsite {
 
     /// The archives that may list this block. Those that have not given it come last, since the fault may have passed.
     pub(crate) fn sources_of(&self, height: u64) -> Vec<Arc<Remote>> {
-        let lists = |it: &Known| !it.is_listed || it.listed.contains(&height);
+        let lists = |it: &Known| !it.is_listed || it.listing.lists(height);
         let holders = self.remotes().iter().filter(|it| lists(&it.known.lock()));
         let mut holders = Vec::from_iter(holders.cloned());
         holders.sort_by_cached_key(|it| !it.held().contains(&height));
@@ -165,6 +126,7 @@ impl Offsite {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::archive::set_of;
 
     #[test]
     fn keepers_count_by_their_keys() {

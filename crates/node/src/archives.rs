@@ -1,6 +1,6 @@
 //! The folders and buckets that the setting `archive` names.
 
-use std::{fs, io, os::unix::fs::MetadataExt};
+use std::{fs, io};
 
 use kestrel_chain::{Archives, Chain, Credentials, Place};
 use zeroize::Zeroizing;
@@ -30,7 +30,7 @@ pub(crate) fn open(home: &Home, chain: &Chain) -> Result<(), Error> {
         places: config.archive.iter().enumerate().map(place).collect::<Result<_, _>>()?,
         bound: config.history_mb.map_or(by_disk, |it| it.get().saturating_mul(1 << 20)),
         newest: config.indexed_blocks.get(),
-        own_device: fs::metadata(&dir).ok().map(|it| it.dev()),
+        own_disk: Some(dir),
     });
     if config.archive.len() == 1 && config.keepers.is_empty() && config.history_blocks.is_none() {
         tracing::warn!("no block is deleted until `archive` and `keepers` name two places");

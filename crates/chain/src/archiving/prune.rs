@@ -18,9 +18,13 @@ use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer};
 use tokio::time::{Instant, sleep};
 
-use super::tend;
+use super::{
+    object::{self, Reach},
+    watch,
+};
 use crate::{
     archive::{Heights, set_of},
+    demand,
     framing::decode_list,
     history::claim,
     offsite::{Remote, pack, twice},
@@ -107,7 +111,7 @@ fn may_go(shared: &Shared, file: &Heights) -> bool {
 
 /// Those of `heights` that two independent places give back now. `None` if too few are in reach to try.
 pub(crate) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<ReadBack> {
-    let working = shared.offsite.remotes().iter().filter(|it| !it.is_failing());
+    let working = shared.offsite.remotes().iter().filter(|it| it.is_marked() && !it.is_failing());
     let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
     let (mut named, began) = (shared.offsite.keepers(), Instant::now());
     named.retain(|_, (_, held)| held.overlaps(&heights));
@@ -118,16 +122,13 @@ pub(crate) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<
     let read = async |remote: &Remote| {
         let mut held = Set::new();
         for part in pack::covering(heights.clone()) {
-            let found = tend::ensure(shared, remote, part).await;
-            held.extend(
-                found
-                    .inspect_err(
-                        |error| tracing::warn!(%error, "cannot read back {}", remote.place),
-                    )
-                    .ok()?,
-            );
+            let found = object::ensure(shared, remote, *part.start(), Reach::Whole).await;
+            let warn = |error: &_| tracing::warn!(%error, "cannot read back {}", remote.place);
+            held.extend(found.inspect_err(warn).ok()?.held);
         }
-        Some(held)
+        // A client's request reads in another way, and a copy that none can be served from is not enough.
+        let last = *held.last()?.end();
+        demand::is_served(shared, remote, last).await.then_some(held)
     };
     let held = join_all(working.iter().map(|it| read(it))).await;
     let mut archives =
@@ -139,9 +140,9 @@ pub(crate) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<
         }
     }
     // Last, since a name may have come to stand for another place meanwhile.
-    let mut looks = join_all(archives.iter().map(|it| tend::look(shared, it.0))).await.into_iter();
+    let mut looks = join_all(archives.iter().map(|it| watch::look(shared, it.0))).await.into_iter();
     archives.retain(|(remote, _)| {
-        let is_there = looks.next().is_some_and(|it| it.is_ok());
+        let is_there = looks.next().is_some_and(|it| matches!(it, Ok(true)));
         is_there && remote.known.lock().marked.is_some_and(|at| at < began)
     });
     Some(ReadBack::new(began, twice(&archives, &keepers)))
@@ -169,8 +170,10 @@ async fn from_keeper(
             let this = shared.clone();
             let check = move || {
                 let sound = span.heights().rev().zip(reply).map(|(height, bytes)| {
-                    let (own, theirs) = tend::both(&this, height, Some(bytes));
-                    theirs.filter(|it| tend::is_as_good(it, own.as_ref())).map(|_| height..=height)
+                    let (own, theirs) = object::both(&this, height, Some(bytes));
+                    theirs
+                        .filter(|it| object::is_as_good(it, own.as_ref()))
+                        .map(|_| height..=height)
                 });
                 sound.collect::<Option<Vec<_>>>()
             };

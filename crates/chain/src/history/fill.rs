@@ -15,7 +15,7 @@ use super::{
     survey,
 };
 use crate::{
-    archive::{Heights, set_of},
+    archive::{HEIGHTS, Heights, set_of},
     demanded::Asker,
     error::Absent,
     params::{HEDGE, LATE_BLOCKS, MAX_BARE, MAX_LIES, MAX_REQUESTS, MAX_REST, SHORT_FETCH_BYTES},
@@ -40,6 +40,9 @@ pub(crate) async fn fill(shared: &Arc<Shared>, heights: Heights, mode: Mode) -> 
             wanted.remove(range);
             continue;
         };
+        // A bounded node looks at its room again after each file.
+        let lowest = shared.offsite.bound().map_or(0, |_| gap.end() - gap.end() % HEIGHTS);
+        let gap = lowest.max(*gap.start())..=*gap.end();
         let outcome = fill_gap(shared, gap.clone(), mode).await;
         wanted.remove(outcome.err().unwrap_or(*gap.start())..=top);
         let Err(failed) = outcome else { continue };

@@ -1,9 +1,10 @@
 //! An object of an archive: the records of 16 heights, after the length of each in four bytes. A length of 0 stands
 //! for no block. It has no checksum, since headers verify each record.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
+use kestrel_gates::copies::Set;
 use kestrel_ledger::ChainId;
 
 use crate::{archive::Heights, record::Record};
@@ -12,9 +13,11 @@ use crate::{archive::Heights, record::Record};
 pub(crate) const HEIGHTS: u64 = 16;
 /// The heights of one folder of objects.
 pub(crate) const GROUP: u64 = 1 << 16;
-const TABLE: usize = 4 * HEIGHTS as usize;
+pub(crate) const TABLE: usize = 4 * HEIGHTS as usize;
 pub(crate) const MAX_SIZE: usize = TABLE + HEIGHTS as usize * Record::MAX_SIZE;
 const EXTENSION: &str = ".pack-v1";
+/// After an object's name, it names an empty one, which says that the first lacks blocks although it is named as whole.
+pub(crate) const FLAG: &str = ".partial";
 
 /// The heights of the object that has `height`.
 pub(crate) fn around(height: u64) -> Heights {
@@ -30,15 +33,67 @@ pub(crate) fn folder(chain: &ChainId, group: u64) -> String {
     format!("{chain}/{:012}", group * GROUP)
 }
 
-pub(crate) fn name(chain: &ChainId, height: u64) -> String {
-    format!("{}/{:012}{EXTENSION}", folder(chain, height / GROUP), height - height % HEIGHTS)
+/// What the name of an object says: which of 16 heights it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Object {
+    first: u64,
+    /// A bit for each height, the lowest for the first. No block has the height 0, whose bit is always set.
+    bits: u16,
 }
 
-/// The heights of the object with this `name` in the folder of `group`, unless it is something else.
-pub(crate) fn named(name: &str, group: u64) -> Option<Heights> {
-    let first: u64 = name.strip_suffix(EXTENSION)?.parse().ok()?;
-    let is_own = name == format!("{first:012}{EXTENSION}") && first / GROUP == group;
-    (is_own && first.is_multiple_of(HEIGHTS)).then(|| around(first))
+impl Object {
+    /// The one with all heights around `height`.
+    pub(crate) fn whole(height: u64) -> Self {
+        Self { first: height - height % HEIGHTS, bits: u16::MAX }
+    }
+
+    /// The one with just these `heights`, which are of one object. `None` if there are none.
+    pub(crate) fn with(heights: impl IntoIterator<Item = u64>) -> Option<Self> {
+        let mut heights = heights.into_iter().peekable();
+        let first = Self::whole(*heights.peek()?).first;
+        let bits = heights.fold(u16::from(first == 0), |bits, it| bits | 1 << (it % HEIGHTS));
+        Some(Self { first, bits })
+    }
+
+    /// The one with this `name` in the folder of `group`, unless that is something else.
+    pub(crate) fn named(name: &str, group: u64) -> Option<Self> {
+        let stem = name.strip_suffix(EXTENSION)?;
+        let (first, bits) = stem.split_once('.').unwrap_or((stem, "ffff"));
+        let found = Self { first: first.parse().ok()?, bits: u16::from_str_radix(bits, 16).ok()? };
+        let is_own = found.first.is_multiple_of(HEIGHTS) && found.first / GROUP == group;
+        (is_own && found.file() == name).then_some(found)
+    }
+
+    pub(crate) fn name(self, chain: &ChainId) -> String {
+        format!("{}/{}", folder(chain, self.first / GROUP), self.file())
+    }
+
+    fn file(self) -> String {
+        let bits = if self.is_whole() { String::new() } else { format!(".{:04x}", self.bits) };
+        format!("{:012}{bits}{EXTENSION}", self.first)
+    }
+
+    pub(crate) fn is_whole(self) -> bool {
+        self.bits == u16::MAX
+    }
+
+    /// The last of the 16, whether it has that or not.
+    pub(crate) fn last(self) -> u64 {
+        self.first + (HEIGHTS - 1)
+    }
+
+    pub(crate) fn heights(self) -> Set {
+        if self.is_whole() {
+            return Set::from_iter([around(self.first)]);
+        }
+        let has = |it: &u64| self.bits >> (it % HEIGHTS) & 1 == 1;
+        around(self.first).filter(has).map(|it| it..=it).collect()
+    }
+
+    /// All objects for the same 16 heights.
+    pub(crate) fn siblings(self) -> RangeInclusive<Self> {
+        Self { bits: 0, ..self }..=Self::whole(self.first)
+    }
 }
 
 /// Where the record of `height` is in an object with this `start`.
@@ -64,4 +119,27 @@ pub(crate) fn encode<'a>(records: impl Iterator<Item = &'a Record>) -> Bytes {
         object.extend_from_slice(record.bytes());
     }
     object.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_object_with_all_its_heights_has_the_name_that_earlier_builds_take_for_whole() {
+        for (heights, name) in [
+            (1..=15, "000000000000.pack-v1"),
+            (1..=3, "000000000000.000f.pack-v1"),
+            (96..=111, "000000000096.pack-v1"),
+            (107..=111, "000000000096.f800.pack-v1"),
+        ] {
+            let object = Object::with(heights.clone()).unwrap();
+            assert_eq!((object.file().as_str(), Object::named(name, 0)), (name, Some(object)));
+            assert_eq!(object.heights(), Set::from_iter([heights]));
+        }
+        for name in ["000000000096.ffff", "000000000096.F800", "000000000097", "96", "000000065536"]
+        {
+            assert_eq!(Object::named(&format!("{name}{EXTENSION}"), 0), None);
+        }
+    }
 }

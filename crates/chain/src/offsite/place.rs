@@ -3,30 +3,18 @@
 //! Each place has threads of its own that give way to all others, and only so many calls under way. So one that
 //! hangs costs nobody a thread.
 
-use std::{
-    fmt, fs,
-    io::{self, ErrorKind},
-    num::NonZero,
-    ops::Range,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+mod bucket;
+mod folder;
+
+use std::{fmt, io, num::NonZero, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use kestrel_disk::{Disk, Folder};
 use kestrel_work::{Pool, Urgency, blocking};
-use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
-    client::{HttpClient, HttpConnector},
-};
-use reqwest::{Url, redirect::Policy};
 use tokio::{sync::Semaphore, time::timeout};
 
-use super::pack;
+use self::bucket::Bucket;
+pub use self::bucket::Credentials;
+use super::site::Site;
 
 /// For an answer, or for the next part of one.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -47,34 +35,7 @@ pub struct Place {
 #[derive(Clone)]
 enum Store {
     Folder(PathBuf),
-    Bucket(AmazonS3, Site),
-}
-
-/// What fails as one.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Site {
-    Device(u64),
-    Server(String),
-}
-
-/// For a bucket.
-pub struct Credentials<'a> {
-    /// The id of the access key.
-    pub id: &'a str,
-    /// Its secret.
-    pub secret: &'a str,
-    /// What requests are signed for. It is no part of any address.
-    pub region: &'a str,
-}
-
-/// Gives the library a client that follows no redirect and uses no proxy, so it calls only the named server.
-#[derive(Debug)]
-struct OnlyThisClient(reqwest::Client);
-
-impl HttpConnector for OnlyThisClient {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
-    }
+    Bucket(Arc<Bucket>),
 }
 
 impl fmt::Display for Place {
@@ -90,41 +51,9 @@ impl Place {
     }
 
     /// The `url` is `https://HOST/BUCKET`, or the same with `http`. It calls nobody yet.
-    ///
-    /// Without a key the library would ask the machine's metadata service, and without an endpoint Amazon. So both are
-    /// always given, and nothing is taken from the environment.
     pub fn bucket(url: &str, credentials: &Credentials) -> io::Result<Self> {
-        let wrong = || io::Error::other("write a bucket as https://HOST/BUCKET, with nothing more");
-        let parsed = Url::parse(url).map_err(|_| wrong())?;
-        let (server, bucket) =
-            (parsed.origin().ascii_serialization(), parsed.path().trim_matches('/'));
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || ".-_".contains(it);
-        let name = format!("{server}/{bucket}");
-        if !["http", "https"].contains(&parsed.scheme())
-            || parsed.as_str().trim_end_matches('/') != name
-            || !bucket.chars().all(is_plain)
-        {
-            return Err(wrong());
-        }
-        let Credentials { id, secret, region } = *credentials;
-        if [id, secret, region]
-            .iter()
-            .any(|it| it.is_empty() || !it.bytes().all(|it| it.is_ascii_graphic()))
-        {
-            return Err(io::Error::other("its key, secret or region is empty or has a space"));
-        }
-        let client = reqwest::Client::builder().no_proxy().redirect(Policy::none()).http1_only();
-        let client = if parsed.scheme() == "http" { client.tls_certs_only([]) } else { client };
-        let store = AmazonS3Builder::new()
-            .with_endpoint(&server)
-            .with_bucket_name(bucket)
-            .with_access_key_id(id)
-            .with_secret_access_key(secret)
-            .with_region(region)
-            .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
-            .with_http_connector(OnlyThisClient(client.build().map_err(io::Error::other)?));
-        let site = format!("{:?}:{:?}", parsed.host_str(), parsed.port_or_known_default());
-        Self::new(name, Store::Bucket(store.build().map_err(failure)?, Site::Server(site)))
+        let bucket = Bucket::new(url, credentials)?;
+        Self::new(bucket.url(), Store::Bucket(Arc::new(bucket)))
     }
 
     fn new(name: String, store: Store) -> io::Result<Self> {
@@ -148,17 +77,36 @@ impl Place {
     }
 
     pub(crate) async fn site(&self) -> io::Result<Site> {
-        match self.store.clone() {
-            Store::Bucket(_, site) => Ok(site),
-            Store::Folder(root) => {
-                let read = move || Ok(Site::Device(fs::metadata(root)?.dev()));
-                self.call(PATIENCE, async { blocking(read).await }).await
-            }
-        }
+        let store = self.store.clone();
+        let find = move || match store {
+            Store::Folder(root) => Site::of_folder(&root),
+            Store::Bucket(bucket) => Ok(Site::of_server(&bucket.addresses()?)),
+        };
+        self.call(PATIENCE, async { blocking(find).await }).await
     }
 
     pub(crate) async fn has(&self, name: &str) -> io::Result<bool> {
         Ok(timeout(PATIENCE, self.get(name, None)).await??.is_some())
+    }
+
+    /// Whether this place's server has the `other` one's bucket beside its own, as the object `name` there shows.
+    pub(crate) async fn serves_bucket_of(&self, other: &Self, name: &str) -> bool {
+        let (Store::Bucket(own), Store::Bucket(other)) = (&self.store, &other.store) else {
+            return false;
+        };
+        if own.name == other.name {
+            return false;
+        }
+        let (own, other, name) = (own.clone(), other.clone(), name.to_owned());
+        self.call(PATIENCE, async move { own.head_in(&other, &name).await }).await.is_ok()
+    }
+
+    /// How many bytes come over the link for this `part` of an object.
+    pub(crate) fn cost(&self, part: &Range<usize>) -> usize {
+        match &self.store {
+            Store::Bucket(bucket) if bucket.refuses_ranges() => part.end,
+            _ => part.len(),
+        }
     }
 
     /// As much as there is of a `part` or of the whole, and the size of the whole. `None` if there is no such object.
@@ -169,34 +117,10 @@ impl Place {
     ) -> io::Result<Option<(Bytes, usize)>> {
         let (store, name) = (self.store.clone(), name.to_owned());
         let read = async move {
-            let wanted = part.clone().unwrap_or(0..pack::MAX_SIZE);
-            let bucket = match store {
-                Store::Folder(root) => return blocking(move || read(&root, &name, wanted)).await,
-                Store::Bucket(bucket, _) => bucket,
-            };
-            let options =
-                GetOptions::new().with_range(part.map(|it| it.start as u64..it.end as u64));
-            let (name, is_part) = (name.into(), options.range.is_some());
-            let found = match timeout(PATIENCE, bucket.get_opts(&name, options)).await? {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                // A server refuses every part of an empty object.
-                Err(_)
-                    if is_part
-                        && timeout(PATIENCE, bucket.head(&name))
-                            .await?
-                            .is_ok_and(|it| it.size == 0) =>
-                {
-                    return Ok(Some(Default::default()));
-                }
-                found => found.map_err(failure)?,
-            };
-            let (size, mut body, mut bytes) = (found.meta.size, found.into_stream(), Vec::new());
-            while bytes.len() < wanted.len()
-                && let Some(more) = timeout(PATIENCE, body.try_next()).await?.map_err(failure)?
-            {
-                bytes.extend_from_slice(&more);
+            match store {
+                Store::Folder(root) => blocking(move || folder::read(&root, &name, part)).await,
+                Store::Bucket(bucket) => bucket.get(&name, part).await,
             }
-            Ok(Some((bytes.into(), size as usize)))
         };
         self.call(LONG_PATIENCE, read).await
     }
@@ -207,10 +131,8 @@ impl Place {
         let patience = 2 * PATIENCE + Duration::from_secs(object.len() as u64 / LEAST_RATE);
         let write = async move {
             match store {
-                Store::Folder(root) => blocking(move || write(&root, &name, &object)).await,
-                Store::Bucket(it, _) => {
-                    it.put(&name.into(), object.into()).await.map(drop).map_err(failure)
-                }
+                Store::Folder(root) => blocking(move || folder::write(&root, &name, &object)).await,
+                Store::Bucket(bucket) => bucket.put(&name, object).await,
             }
         };
         self.call(patience, write).await
@@ -221,83 +143,10 @@ impl Place {
         let store = self.store.clone();
         let list = async move {
             match store {
-                Store::Folder(root) => {
-                    let list = move || {
-                        or_absent(&root, Folder::unlocked(&root.join(folder)))?
-                            .map(|it| it.list())
-                            .transpose()
-                    };
-                    Ok(blocking(list).await?.unwrap_or_default())
-                }
-                Store::Bucket(it, _) => {
-                    let all =
-                        it.list_with_delimiter(Some(&folder.into())).await.map_err(failure)?;
-                    Ok(all
-                        .objects
-                        .iter()
-                        .filter_map(|it| Some(it.location.filename()?.into()))
-                        .collect())
-                }
+                Store::Folder(root) => blocking(move || folder::list(&root, &folder)).await,
+                Store::Bucket(bucket) => bucket.list(&folder).await,
             }
         };
         self.call(4 * PATIENCE, list).await
     }
-}
-
-/// In one line of bounded length, since the library quotes the server's whole answer.
-fn failure(error: object_store::Error) -> io::Error {
-    let line = error.to_string().replace(char::is_control, " ");
-    io::Error::other(String::from_iter(line.chars().take(600)))
-}
-
-/// Nothing is absent from a folder that is itself away.
-fn or_absent<T>(root: &Path, opened: io::Result<T>) -> io::Result<Option<T>> {
-    match opened {
-        Err(error) if error.kind() == ErrorKind::NotFound => fs::metadata(root).map(|_| None),
-        opened => opened.map(Some),
-    }
-}
-
-/// Syncs the names that lead to an object, which another node may have just written.
-fn sync_names(root: &Path, name: &str) -> io::Result<()> {
-    Path::new(name).ancestors().skip(1).try_for_each(|it| Folder::unlocked(&root.join(it))?.sync())
-}
-
-/// A whole object counts as a copy, so it is read past the page cache, and made durable.
-fn read(root: &Path, name: &str, part: Range<usize>) -> io::Result<Option<(Bytes, usize)>> {
-    let (folder, file) = name.rsplit_once('/').ok_or(ErrorKind::InvalidInput)?;
-    let (is_whole, path) = (part.len() == pack::MAX_SIZE, root.join(folder));
-    let open = |it: Folder| if is_whole { it.open_on_device(file) } else { it.open(file) };
-    let Some(file) = or_absent(root, Folder::unlocked(&path).and_then(open))? else {
-        return Ok(None);
-    };
-    let size = file.size()? as usize;
-    let mut bytes = vec![0; part.end.min(size).saturating_sub(part.start)];
-    if !bytes.is_empty() {
-        file.read(part.start as u64, &mut bytes)?.then_some(()).ok_or(ErrorKind::UnexpectedEof)?;
-        // A link would make one file pass for two copies.
-        if is_whole && fs::metadata(root.join(name))?.dev() != fs::metadata(root)?.dev() {
-            return Err(io::Error::other("it is on another file system than its folder"));
-        }
-        if is_whole {
-            file.sync().and_then(|()| sync_names(root, name))?;
-        }
-    }
-    Ok(Some((bytes.into(), size)))
-}
-
-fn write(root: &Path, name: &str, object: &[u8]) -> io::Result<()> {
-    let (folder, file) = name.rsplit_once('/').ok_or(ErrorKind::InvalidInput)?;
-    let mut path = root.to_owned();
-    for part in folder.split('/') {
-        path.push(part);
-        fs::create_dir(&path).or_else(|error| path.is_dir().then_some(()).ok_or(error))?;
-    }
-    let (folder, draft) =
-        (Folder::unlocked(&path)?, format!("{file}.{:016x}.draft", rand::random::<u64>()));
-    let written = folder.create(&draft).and_then(|it| it.write(0, object).and_then(|()| it.sync()));
-    written
-        .and_then(|()| folder.rename(&draft, file))
-        .inspect_err(|_| drop(folder.remove(&draft)))?;
-    sync_names(root, name)
 }

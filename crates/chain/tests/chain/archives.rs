@@ -1,11 +1,14 @@
 //! Nodes that leave their old blocks to archives, and fetch blocks on demand.
 
+mod objects;
+mod places;
+mod server;
+
 use std::{
     fs,
     io::{Read, Write},
     net::TcpListener,
     ops::RangeInclusive,
-    os::unix::fs::MetadataExt,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -65,7 +68,7 @@ impl Long {
     fn start(&mut self, index: usize, options: Options, places: Vec<Place>, bound: u64) -> Node {
         let dir = options.dir.or_else(|| Some(Arc::new(in_memory())));
         let node = self.world.start(index, Options { dir, ..options });
-        node.chain.use_archives(Archives { places, bound, newest: NEWEST, own_device: None });
+        node.chain.use_archives(Archives { places, bound, newest: NEWEST, own_disk: None });
         node.chain.allow_backfill(true);
         node
     }
@@ -317,7 +320,7 @@ async fn fill_and_restart(set_changes: bool) {
     let dirs = [in_memory(), TempDir::new().unwrap()];
     let places = Vec::from_iter(dirs.iter().map(|it| folder(it.path())));
     node.reaches(peer.height()).await;
-    node.chain.use_archives(Archives { places, bound: 1, newest: NEWEST, own_device: None });
+    node.chain.use_archives(Archives { places, bound: 1, newest: NEWEST, own_disk: None });
     node.chain.drop_old_blocks().await;
     let files = || disk.list().unwrap().into_iter().filter(|it| it.contains(".blocks")).count();
     assert!(happens(async || files() == 1).await, "the disk stays full");
@@ -497,11 +500,9 @@ async fn a_last_copy_that_reads_wrong_for_a_while_is_left_alone_and_served_again
 async fn a_folder_that_is_away_or_on_the_own_disk_is_not_written() {
     let (mut long, dir) = (Long::new(), in_memory());
     let node = long.world.start(0, Options::default());
-    let (places, own_device) = (
-        vec![folder(&dir.path().join("away")), folder(dir.path())],
-        Some(dir.path().metadata().unwrap().dev()),
-    );
-    node.chain.use_archives(Archives { places, bound: 1, newest: NEWEST, own_device });
+    let (places, own_disk) =
+        (vec![folder(&dir.path().join("away")), folder(dir.path())], Some(dir.path().into()));
+    node.chain.use_archives(Archives { places, bound: 1, newest: NEWEST, own_disk });
     long.grow(100, &[&node]).await;
     eventually(async || node.chain.history_report().archives.iter().all(|it| it.problem.is_some()))
         .await;

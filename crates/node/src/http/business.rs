@@ -65,7 +65,7 @@ impl Business {
         registry.register("backup_age_seconds", help, self.backups.clone());
         let help = "1 if each archive works, and is independent of the others";
         registry.register("archive_up", help, self.archives_up.clone());
-        let help = "Final blocks that each archive lacks, the newest too";
+        let help = "Final blocks from the oldest that each archive lacks up to the newest";
         registry.register("archive_missing_blocks", help, self.archives_missing.clone());
         let help = "The size of the blocks on its disk, or 0 without a bound in bytes";
         registry.register("history_bytes", help, self.history_bytes.clone());

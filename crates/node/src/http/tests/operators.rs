@@ -24,7 +24,7 @@ async fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
         places,
         bound: 1,
         newest: 1,
-        own_device: None,
+        own_disk: None,
     });
     tokio::spawn(rig.api.clone().watch_business(home.into(), vec![home.join("backup")]));
     let has_looked = async {
