@@ -47,7 +47,7 @@ pub use self::{
         mark_restored,
     },
     memory::{TOKEN as BOOT_TOKEN, VoteMemory},
-    signer::has_signed_last_vote,
+    signer::{LaterVotes, has_signed_last_vote},
 };
 pub(crate) use self::{marks::Marks, pages::PAGE};
 use crate::{
@@ -179,6 +179,12 @@ impl VoteStore {
     pub async fn mark(self: &Arc<Self>, round: Round) -> Result<(), Error> {
         let this = self.clone();
         blocking(move || this.count(false, || this.marks.raise(round))).await.map_err(Error::Disk)
+    }
+
+    /// Marks that `epoch` has begun. That is no vote, so it puts no other disk of this home out of date.
+    pub async fn mark_epoch(&self, epoch: Epoch) -> Result<(), Error> {
+        let marks = self.marks.clone();
+        blocking(move || marks.raise(Round::new(epoch, View::zero()))).await.map_err(Error::Disk)
     }
 
     fn count(&self, is_logged: bool, save: impl FnOnce() -> io::Result<()>) -> io::Result<()> {

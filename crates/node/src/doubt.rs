@@ -97,7 +97,7 @@ impl Doubt {
                     "begin",
                 ),
                 false => (
-                    "after a reboot nothing tells this disk from an old image",
+                    "nothing tells this disk from an old image, as after a reboot",
                     "it was NOT restored from an image, a snapshot or a copy",
                     "vouch",
                 ),

@@ -1,5 +1,7 @@
 # A failed `stat` hid that data was copied
 
+> **Changed.** Such a doubt now [leaves no lasting mark](bug-other-folders-in-the-home.md).
+
 **An error counted as "no stamp", and the same start then replaced the evidence.** A doubt that lasts now counts as a copy.
 
 **How it showed.** A review of the code found it, and an independent tester (a model) forked a chain with it (V2).

@@ -40,7 +40,7 @@ fn await_blocks(shell: &Shell, node: u16, count: u64) {
 }
 
 /// Returns the command that the status and the log of this node name. None of the `running` may vote meanwhile.
-fn await_advice(shell: &Shell, node: u16, running: &[u16]) -> String {
+pub fn await_advice(shell: &Shell, node: u16, running: &[u16]) -> String {
     let command_in =
         |text: &str| Some(text.split_once("`kestrel validator ")?.1.split_once('`')?.0.to_owned());
     let mut command = None;

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use crate::{runbook::await_refusal_of_the_last_three, shell::Shell, slow_disk::start_with};
 
-fn without_memory(flags: &str) -> Shell {
+pub fn without_memory(flags: &str) -> Shell {
     let mut shell = Shell::with_testnet(flags);
     shell.wipe_memory();
     shell.variables.push((kestrel_node::home::RUNTIME_DIR, "/nowhere".into()));
@@ -127,17 +127,18 @@ fn data_from_before_the_first_start_does_not_begin_the_chain_again() {
     start_three_that_wait(&shell);
 }
 
+pub const FAILING_STATS: &str = r#"
+    #include <errno.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int statx(int folder, const char *path, int flags, unsigned mask, void *found) {
+        if (path && strstr(path, "origin-")) return errno = EIO, -1;
+        return syscall(SYS_statx, folder, path, flags, mask, found);
+    }"#;
+
 #[test]
 fn copies_whose_stamps_cannot_be_examined_do_not_take_the_chain_back() {
-    const FAILING_STATS: &str = r#"
-        #include <errno.h>
-        #include <string.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        int statx(int folder, const char *path, int flags, unsigned mask, void *found) {
-            if (path && strstr(path, "origin-")) return errno = EIO, -1;
-            return syscall(SYS_statx, folder, path, flags, mask, found);
-        }"#;
     let mut shell = with_three_restored("cp -a data backup", "rm -rf data trust && mv backup data");
     let _nodes =
         [1, 2, 3].map(|node| start_with(&mut shell, FAILING_STATS, &format!("net/node{node}"), ""));
@@ -182,7 +183,7 @@ fn old_votes_are_noticed_after_a_start_on_an_empty_disk_and_after_other_old_ones
         ("true", false),
         ("rm -r data/consensus && mv first data/consensus", true),
         ("rm -r data/consensus && mv second data/consensus", true),
-        ("rm data/consensus/marks/626c616e6b data/chain/blank", false),
+        ("rm data/consensus/marks/626c616e6b", false),
     ] {
         in_homes(&shell, [3], script);
         assert_eq!(start_says_restored(&shell, 3), is_restored, "{script}");

@@ -58,7 +58,8 @@ impl VoteCount {
 
     /// Whether the disk has been used and lacks later votes, or has had older files copied over it.
     pub fn is_short(&self) -> io::Result<bool> {
-        let is_below_note = || self.noted()?.map_or(Ok(false), |it| self.is_below(it));
+        let is_below_note =
+            || -> io::Result<bool> { self.noted()?.map_or(Ok(false), |it| Ok(self.place()? < it)) };
         let is_used = highest_in(&self.disk.folder)?.is_some();
         Ok(self.disk.all()?.len() > 1
             || is_used && (is_below_note()? || self.is_behind_memory()?))
@@ -67,18 +68,20 @@ impl VoteCount {
     /// Whether votes were signed in this home since the boot which the disk lacks, as an unused one does.
     pub fn is_behind_memory(&self) -> io::Result<bool> {
         let Some(mark) = self.memory.mark() else { return Ok(false) };
-        Ok(!self.memory.has_token(&mark)? || self.is_below(mark.place)?)
+        let was_below = self.memory.ceiling(&mark)?.is_some_and(|it| it < mark.place);
+        Ok(!self.memory.has_token(&mark)? || was_below || self.place()? < mark.place)
     }
 
-    fn is_below(&self, noted: u128) -> io::Result<bool> {
+    fn place(&self) -> io::Result<u128> {
         let count = self.disk.all()?.first().copied().unwrap_or(0);
         // The store itself notices a log that is gone.
-        Ok(place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)) < noted)
+        Ok(place(count, log::furthest(&self.disk.folder)?.unwrap_or(Reach::MAX)))
     }
 
     /// Lets the disk pass until the next vote, whatever log it has. If the disk
     /// [is short](Self::is_short), it must be blank by now.
     pub fn level(&self) -> io::Result<()> {
+        self.memory.cap_other_tokens(self.place().ok())?;
         let above_note = self.highest_note()?.map(|noted| (noted >> REACH_BITS) + 1);
         self.disk.all()?.pop().max(above_note).map_or(Ok(()), |count| self.disk.set(count))?;
         self.memory.level()
@@ -210,8 +213,11 @@ mod tests {
 
     use super::{super::VoteStore, *};
 
+    #[cfg(target_os = "linux")]
+    const PUT_BACK_HOME: &str = "rm -r votes trust && mv snapshot votes";
+
     /// What a start takes the disk for.
-    #[derive(Debug, PartialEq)]
+    #[derive(Clone, Copy, Debug, PartialEq)]
     enum Found {
         Sound,
         Doubted,
@@ -263,6 +269,7 @@ mod tests {
             let store = Arc::new(VoteStore::open(&count.disk.folder).unwrap().counted(Some(count)));
             assert!(found != Found::Doubted || store.marks.is_blank());
             store.settle(None, async {}).await.unwrap();
+            store.mark_epoch(round.epoch()).await.unwrap();
             if votes > 1 {
                 store.marks.end_blankness_at(round).unwrap();
             }
@@ -362,9 +369,55 @@ mod tests {
         assert_eq!(home.start(0).await, Found::Doubted);
         home.run("rm -r votes && mv vouched votes");
         assert_eq!(home.start(2).await, Found::Sound);
-        home.run("rm -r votes trust && mv snapshot votes");
+        home.run(PUT_BACK_HOME);
         home.count().memory.vouch().unwrap();
         assert_eq!(home.start(0).await, Found::Short);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_start_out_of_the_marks_reach_neither_clears_an_image_nor_costs_a_sound_disk() {
+        for (script, found) in [("true", Found::Sound), (PUT_BACK_HOME, Found::Short)] {
+            for key in ["own", "wrong"] {
+                let mut home = Home::new(TempDir::new_in("/dev/shm").ok());
+                home.start(3).await;
+                home.run(script);
+                // As under another path.
+                let memory = std::mem::replace(&mut home.memory, TempDir::new_in("/dev/shm").ok());
+                home.key = key;
+                assert_eq!([home.start(0).await, home.start(0).await], [Found::Doubted; 2]);
+                (home.memory, home.key) = (memory, "own");
+                assert_eq!(home.start(2).await, found, "{script}, {key}");
+                assert_eq!(home.start(0).await, Found::Sound);
+            }
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_doubt_that_was_saved_outlasts_restarts_and_trust_until_it_is_ended() {
+        let home = Home { trusts_disk: true, ..Home::new(TempDir::new_in("/dev/shm").ok()) };
+        home.start(3).await;
+        for votes in [None, Some(2)] {
+            home.count().memory.doubt().unwrap();
+            assert_eq!([home.start(0).await, home.start(1).await], [Found::Doubted; 2]);
+            match votes {
+                Some(votes) => drop(home.start(votes).await),
+                None => home.count().memory.vouch().unwrap(),
+            }
+            assert_eq!(home.start(0).await, Found::Sound);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_start_on_an_empty_disk_that_signs_nothing_leaves_the_true_one_sound() {
+        let home = Home::new(TempDir::new_in("/dev/shm").ok());
+        home.start(3).await;
+        home.run("mv votes unmounted");
+        home.start(0).await;
+        home.run("rm -r votes && mv unmounted votes");
+        assert_eq!(home.start(0).await, Found::Sound);
     }
 
     /// Expected to fail: see `docs/known-issues.md`.

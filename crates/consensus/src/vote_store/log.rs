@@ -140,12 +140,14 @@ fn reach(generation: u64, length: usize) -> Reach {
     generation << 32 | length.min(u32::MAX as usize) as u64
 }
 
-/// That of the newest log in `folder`. No contents are read, so damage does not lower it.
+/// That of the newest log in `folder`. No contents are read, so damage does not lower it. An operator's
+/// `votes.N.a.bak` does not count.
 pub(super) fn furthest(folder: &Path) -> io::Result<Option<Reach>> {
     let reach_of = |name: &String| {
         let (generation, rest) = parse(name)?;
         let length = match rest.strip_prefix(END) {
             Some(durable) => durable.parse().ok()?,
+            None if rest.contains('.') => return None,
             None => fs::metadata(folder.join(name)).ok()?.len() as usize / SECTOR,
         };
         Some(reach(generation, length))

@@ -2,15 +2,19 @@
 //!
 //! A disk that is behind this mark lacks votes. Without the mark, as after a reboot, nothing tells a sound disk from
 //! an old image. It is then *in doubt*, and counts as blank until it has voted or its operator vouches for it.
-//! That leaves no trace on the disk, so that the operator's word can undo it.
+//! That leaves no trace on the disk, so that the operator's word can undo it. A doubt for any other reason is a file,
+//! which the same two things remove.
 //!
 //! The count of an image may be higher than that of the disk which has taken its place. So each boot draws
 //! a *token*, which the mark names, and which an empty file beside the votes names too. It is the time, so that a disk
 //! with a later one is in doubt, and not lost. A wrong clock only exchanges those two.
+//!
+//! Every start takes the disk further, with a new log and a higher count. So one that cannot see a token's mark, as under
+//! another path or key, first leaves a *ceiling* beside the token: a name with the place that the disk had reached.
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, ErrorKind},
     path::PathBuf,
     sync::Arc,
     time::UNIX_EPOCH,
@@ -25,6 +29,9 @@ use super::log;
 const MARK: &str = "voted-";
 /// The start of the name of a token. A release that keeps no mark in memory deletes it as an old stamp.
 pub const TOKEN: &str = "origin-boot-";
+/// Between the name of a token and its ceiling.
+const CEILING: &str = "-at-";
+const DOUBTED: &str = "doubted";
 
 /// The mark in memory of one folder of votes.
 #[derive(Debug)]
@@ -35,6 +42,7 @@ pub struct VoteMemory {
     prefix: String,
     state: Mutex<State>,
     vouched: SetOnce<()>,
+    voted: SetOnce<()>,
 }
 
 #[derive(Debug, Default)]
@@ -44,7 +52,6 @@ struct State {
     mark: Option<Remembered>,
     /// Whether the disk has been given its token.
     has_token: bool,
-    has_voted: bool,
     has_failed: bool,
 }
 
@@ -59,13 +66,32 @@ impl VoteMemory {
     /// If it `trusts_disk`, a disk is not in doubt in a home that has not voted since the boot.
     pub fn open(marks: Arc<Volatile>, votes: PathBuf, key: &str, trusts_disk: bool) -> Self {
         let prefix = format!("{TOKEN}{key}");
-        let this = Self { marks, votes, prefix, state: Mutex::default(), vouched: SetOnce::new() };
+        let (state, vouched, voted) = Default::default();
+        let this = Self { marks, votes, prefix, state, vouched, voted };
         let found = this.find();
         let is_trusted = trusts_disk && found.is_none_or(|it| it.place == 0);
         let mark = found.filter(|it| this.applies(it));
-        *this.state.lock() =
-            State { is_doubted: !is_trusted && mark.is_none(), mark, ..State::default() };
+        let is_doubted = !is_trusted && mark.is_none() || this.has_saved_doubt();
+        *this.state.lock() = State { is_doubted, mark, ..State::default() };
         this
+    }
+
+    /// Puts the disk in doubt, also for later starts. Durable on return.
+    pub fn doubt(&self) -> io::Result<()> {
+        self.state.lock().is_doubted = true;
+        fs::create_dir_all(&self.votes)?;
+        File::create(self.votes.join(DOUBTED))?;
+        Folder::unlocked(&self.votes)?.sync()
+    }
+
+    fn has_saved_doubt(&self) -> bool {
+        let file = self.votes.join(DOUBTED).symlink_metadata();
+        !file.is_err_and(|it| matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
+    }
+
+    /// Returns once this process has saved a vote.
+    pub async fn first_vote(&self) {
+        self.voted.wait().await;
     }
 
     /// Whether the disk may be an old image.
@@ -83,6 +109,8 @@ impl VoteMemory {
     pub fn end_doubt(&self) -> io::Result<()> {
         let state = &mut *self.state.lock();
         state.is_doubted = false;
+        // If it comes back after a power cut, so has the doubt.
+        let _ = fs::remove_file(self.votes.join(DOUBTED));
         let mark = state.mark.map_or_else(|| self.give_token(state, 0), Ok);
         self.write(state, mark)
     }
@@ -127,13 +155,33 @@ impl VoteMemory {
             |name: &String| name[self.prefix.len()..].parse().is_ok_and(|it: u64| mark.token < it);
         let was_used_unseen = || {
             matches!(log::furthest(&self.votes), Ok(Some(_)))
-                && self.tokens().is_ok_and(|it| it.iter().all(is_later))
+                && self.tokens().is_ok_and(|it| it.iter().filter(|it| is_token(it)).all(is_later))
         };
         self.has_token(mark).unwrap_or(false) || mark.place > 0 && !was_used_unseen()
     }
 
     pub(super) fn has_token(&self, mark: &Remembered) -> io::Result<bool> {
         self.votes.join(format!("{}{}", self.prefix, mark.token)).try_exists()
+    }
+
+    /// The place that the disk had when a start first missed this mark.
+    pub(super) fn ceiling(&self, mark: &Remembered) -> io::Result<Option<u128>> {
+        let start = format!("{}{}{CEILING}", self.prefix, mark.token);
+        Ok(self.tokens()?.iter().filter_map(|it| it.strip_prefix(&start)?.parse().ok()).min())
+    }
+
+    /// Gives `place` as a ceiling to each token that has none, but for that of the mark. A token goes if that fails.
+    pub(super) fn cap_other_tokens(&self, place: Option<u128>) -> io::Result<()> {
+        let own = self.mark().map(|it| format!("{}{}", self.prefix, it.token));
+        let names = self.names()?;
+        for token in names.iter().filter(|it| is_token(it) && Some(*it) != own.as_ref()) {
+            let start = format!("{token}{CEILING}");
+            let cap = |place| File::create(self.votes.join(format!("{start}{place}"))).ok();
+            if !names.iter().any(|it| it.starts_with(&start)) && place.and_then(cap).is_none() {
+                fs::remove_file(self.votes.join(token))?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the disk the mark's token, and moves the mark to the best place. A disk that was behind it must
@@ -149,7 +197,7 @@ impl VoteMemory {
     /// Call it before a vote leaves. If its `place` on the disk is not known, the mark goes.
     pub(super) fn note(&self, place: Option<u128>) {
         let state = &mut *self.state.lock();
-        if !std::mem::replace(&mut state.has_voted, true) {
+        if self.voted.set(()).is_ok() {
             self.marks.clear_other_homes(MARK);
         }
         // A blank validator sends some votes that leave it blank.
@@ -180,8 +228,16 @@ impl VoteMemory {
         Ok(*state.mark.insert(Remembered { token, place }))
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        match Folder::unlocked(&self.votes).and_then(|it| it.list()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            names => names,
+        }
+    }
+
+    /// Those of this key, with their ceilings.
     fn tokens(&self) -> io::Result<Vec<String>> {
-        let mut names = Folder::unlocked(&self.votes)?.list()?;
+        let mut names = self.names()?;
         names.retain(|it| it.starts_with(&self.prefix));
         Ok(names)
     }
@@ -196,4 +252,9 @@ impl VoteMemory {
         let mut others = tokens.iter().filter(|it| **it != name);
         others.try_for_each(|it| fs::remove_file(self.votes.join(it)))
     }
+}
+
+/// Of any key.
+fn is_token(name: &str) -> bool {
+    name.strip_prefix(TOKEN).is_some_and(|it| !it.contains(['-', '.']))
 }

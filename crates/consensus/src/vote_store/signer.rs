@@ -1,6 +1,6 @@
 //! Whose votes a disk holds, by their signatures.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use bytes::Bytes;
 use commonware_codec::Decode;
@@ -21,17 +21,44 @@ use kestrel_ledger::{
     engine::{Commitment, Scheme, namespace},
 };
 
-use super::{pages, read};
+use super::{marks::highest_in, pages, read};
 
 /// Whether `key` has signed the newest vote in this [`Config::directory`](crate::Config::directory).
 /// `None` if no vote can be read there. It blocks, and changes nothing.
 pub fn has_signed_last_vote(directory: &Path, key: &NodeKey, chain: &ChainId) -> Option<bool> {
+    last_vote(directory, key, chain).map(|(_, is_own)| is_own)
+}
+
+/// The votes of one key on one chain that a disk lacks.
+#[derive(Clone)]
+pub struct LaterVotes {
+    above: Option<Round>,
+    key: NodeKey,
+    chain: ChainId,
+}
+
+impl LaterVotes {
+    /// Those above all in this [`Config::directory`](crate::Config::directory).
+    pub fn than(directory: &Path, key: &NodeKey, chain: &ChainId) -> io::Result<Self> {
+        Ok(Self { above: highest_in(directory)?, key: key.clone(), chain: *chain })
+    }
+
+    /// Whether one can be read in another such folder. It blocks, and changes nothing.
+    pub fn are_in(&self, directory: &Path) -> bool {
+        last_vote(directory, &self.key, &self.chain)
+            .is_some_and(|(round, is_own)| is_own && Some(round) > self.above)
+    }
+}
+
+/// The round of the newest vote that can be read, and whether `key` has signed it.
+fn last_vote(directory: &Path, key: &NodeKey, chain: &ChainId) -> Option<(Round, bool)> {
     let found = read(&Folder::unlocked(directory).ok()?, directory, Round::zero()).ok()?;
     let own = [(key.mesh().public_key(), compute_public::<MinSig>(key.vote()))];
     let alone = Scheme::verifier(&namespace(chain), BiMap::try_from(own).ok()?);
-    found.views.values().rev().find_map(|view| {
+    found.views.iter().rev().find_map(|(round, view)| {
         let (.., contents) = pages::parse(Some(view), 0);
-        pages::records(&contents).find_map(|(.., record)| has_signed(&alone, record))
+        let is_own = pages::records(&contents).find_map(|(.., record)| has_signed(&alone, record));
+        Some((*round, is_own?))
     })
 }
 

@@ -23,6 +23,8 @@ use super::{
 /// A folder is lost only if so many tries in a row fail, this far apart.
 pub(super) const TRIES: usize = 20;
 pub(super) const TRY_AGAIN: Duration = Duration::from_millis(25);
+/// How long a start waits for a command that has the data's lock, such as `validator vouch`.
+const SHORT_COMMAND: Duration = Duration::from_secs(5);
 
 impl Home {
     /// [`Self::open`] for a node, which begins with an empty disk if `data/` itself is lost.
@@ -36,7 +38,8 @@ impl Home {
             keep_marks(path)?;
             set_aside(&data)?;
         }
-        Ok(Self { _running: running, ..Self::open(path)? })
+        let patience = if is_alone { SHORT_COMMAND } else { Duration::ZERO };
+        Ok(Self { _running: running, ..Self::open_within(path, patience)? })
     }
 
     /// Call it before anything under `data/` is opened.

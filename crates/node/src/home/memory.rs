@@ -17,9 +17,12 @@ use std::{
 use kestrel_chain::NEWCOMER_FILE;
 use kestrel_consensus::{VoteMemory, has_voted};
 use kestrel_disk::Volatile;
-use kestrel_ledger::{ChainId, MeshKey};
+use kestrel_ledger::{ChainId, Genesis, MeshKey};
 
-use super::{DATA_DIR, Home, HomeError, chain_dir, consensus_dir, has_had_a_block};
+use super::{
+    DATA_DIR, GENESIS_FILE, Home, HomeError, KEY_FILE, Secret, chain_dir, consensus_dir, data,
+    has_had_a_block, names::list, owner::named_key, read_json,
+};
 
 /// The variable that names a folder on a tmpfs for the marks, in place of the usual two.
 pub const RUNTIME_DIR: &str = "KESTREL_RUNTIME_DIR";
@@ -61,33 +64,42 @@ pub fn is_new(home: &Path, chain_id: &ChainId) -> bool {
 /// votes stays lost. It blocks.
 pub fn vouch(home: &Path) -> Result<(), HomeError> {
     let [request, answer] = [REQUEST, ANSWER].map(|it| home.join(DATA_DIR).join(it));
+    let genesis: Genesis = read_json(&home.join(GENESIS_FILE))?;
     remove(&answer).map_err(HomeError::io(&answer))?;
     let began = Instant::now();
     let outcome = loop {
         if answer.exists() {
             break Ok(());
         }
-        match Home::open(home) {
+        match data::claim(home, genesis.chain_id()) {
             Err(HomeError::InUse { .. }) if began.elapsed() < PATIENCE => {
                 File::create(&request).map_err(HomeError::io(&request))?;
                 thread::sleep(POLL);
             }
             Err(HomeError::InUse { path }) => break Err(HomeError::Unanswered { path }),
-            stopped => break stopped.and_then(|it| it.vouch_while_stopped()),
+            lock => break lock.and_then(|it| vouch_while_stopped(home, genesis.chain_id(), &it)),
         }
     };
     let _ = [request, answer].map(fs::remove_file);
     outcome
 }
 
-impl Home {
-    fn vouch_while_stopped(&self) -> Result<(), HomeError> {
-        let owner = self._lock.metadata().map_err(HomeError::io(&self.data))?.uid();
-        let marked = match owner == rustix::process::geteuid().as_raw() {
-            true => self.memory.votes.end_doubt(),
-            false => Err(io::Error::other("the node's data belongs to another user")),
-        };
-        marked.map_err(|error| HomeError::NoMemory { error })
+fn vouch_while_stopped(home: &Path, chain_id: &ChainId, lock: &File) -> Result<(), HomeError> {
+    let user = lock.metadata().map_err(HomeError::io(home))?.uid();
+    let marked = match user == rustix::process::geteuid().as_raw() {
+        true => Memory::open(home, chain_id, &public_key(home)?, false).votes.end_doubt(),
+        false => Err(io::Error::other("the node's data belongs to another user")),
+    };
+    marked.map_err(|error| HomeError::NoMemory { error })
+}
+
+/// Only the service may have the passphrase of an encrypted key, so the name in the data stands in for that.
+fn public_key(home: &Path) -> Result<MeshKey, HomeError> {
+    let file = home.join(KEY_FILE);
+    let named = || list(&chain_dir(home)).ok()?.iter().find_map(|it| named_key(it));
+    match Secret::is_encrypted(&file).then(named).flatten() {
+        Some(key) => Ok(key),
+        None => Ok(Secret::read(&file)?.node_key().mesh_key()),
     }
 }
 

@@ -14,7 +14,7 @@ use super::Home;
 pub(super) const STAMP: &str = "origin-";
 
 const IN_ANY: &[&str] = &[
-    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|(inode|born|boot)-[0-9a-f]+)|key-[0-9a-f]{64}(\.votes)?",
+    r"origin-([0-9]+(\.[0-9]+)?|running(-draft)?|(inode|born|boot)-[0-9a-f]+(-at-[0-9]+)?)|key-[0-9a-f]{64}(\.votes)?",
     "restoring|(device-check|probe)-[0-9a-f]{16}",
 ];
 
@@ -34,7 +34,7 @@ const IN_CHAIN: &[&str] = &[
     r"disputed-v1|checkpoint\.new|[0-9]{10,}\.new",
 ];
 const IN_CONSENSUS: &[&str] = &[
-    r"votes\.[0-9]+\.([ab](-draft)?|to-[0-9]+)|voted-[0-9]+|marks|\.hold",
+    r"votes\.[0-9]+\.([ab](-draft)?|to-[0-9]+)|voted-[0-9]+|marks|doubted|\.hold",
     r"(copy-of-)?votes-[0-9]+|damage-reported(\.blocks|\.votes)?",
     "recent-[-a-z0-9]+-(key|value|metadata)",
 ];

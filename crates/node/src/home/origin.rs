@@ -9,13 +9,16 @@
 //!
 //! - Each vote [renews](kestrel_disk::stamp::renew) one more stamp.
 //! - A stamp that lives on as a hard link is spoilt when it is replaced.
-//! - The home notes the newest N in `trust/`, and [how many votes it has signed](VoteCount).
+//! - The home notes in `trust/` the N under which it last voted, and [how many votes it has signed](VoteCount).
 //!
 //! A home has no stamp before its first start, so it can be copied to its machine. An image of a whole
 //! disk keeps birth times. Only [the mark in memory](kestrel_consensus::VoteMemory) shows that, or the operator
 //! with the file `data/restored`.
 
+mod age;
+
 use std::{
+    ffi::OsStr,
     fs::{self, File, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -30,11 +33,13 @@ use kestrel_disk::stamp::{
     Linked, birth, generation, is_current, is_outdated, is_spoilt, renew, retire,
 };
 use kestrel_ledger::ChainId;
+use kestrel_work::blocking;
 
+use self::age::{Age, Ages};
 use super::{
-    Home, HomeError, TRUST_DIR, data,
-    folders::{TRIES, TRY_AGAIN, list_if_there},
-    names::{STAMP, is_stamp, list},
+    DATA_DIR, Home, HomeError, TRUST_DIR, chain_dir, consensus_dir, data,
+    folders::list_if_there,
+    names::{STAMP, is_stamp},
     owner,
 };
 
@@ -47,16 +52,28 @@ impl Home {
     /// Marks restored data as blank, and stamps the data anew. Call it before the chain is opened.
     pub(crate) fn mark_if_restored(&self) -> Result<(), HomeError> {
         let (chain, votes) = (self.chain_dir(), self.consensus_dir());
-        let is_restored = self.may_be_restored()?;
-        if self.change_owner(is_restored).map_err(HomeError::io(&self.data))? || is_restored {
-            tracing::warn!(
-                "this data was copied or restored, or was another key's, so a validator counts as \
-                 having lost its disk until it has voted again"
-            );
+        let mut ages = self.ages().map_err(HomeError::io(&self.data))?;
+        if self.change_owner(ages.worst() == Age::Old).map_err(HomeError::io(&self.data))? {
+            ages = Ages::OLD;
+        }
+        // New stamps take the place of the evidence, so all that it shows is saved first.
+        if ages.votes == Age::Old {
             kestrel_consensus::mark_restored(&votes).map_err(HomeError::io(&votes))?;
             kestrel_consensus::forget_own_term(&votes, &self.key.mesh_key())
                 .map_err(HomeError::io(&votes))?;
+        }
+        if ages.blocks == Age::Old {
             kestrel_chain::mark_restored(&chain).map_err(HomeError::io(&chain))?;
+        }
+        if [ages.blocks, ages.votes].contains(&Age::Unknown) {
+            self.memory.votes.doubt().map_err(HomeError::io(&votes))?;
+        }
+        if ages.worst() == Age::Old {
+            tracing::warn!(
+                "this data was copied or restored, or was another key's, so a validator counts as \
+                 having lost its disk until it has voted again. If a disk is not mounted yet, stop \
+                 the node and mount it"
+            );
             durable::sync_folder(&self.data).map_err(HomeError::io(&self.data))?;
             let _ = fs::remove_file(self.data.join(RESTORED_FILE));
         }
@@ -64,38 +81,14 @@ impl Home {
         Ok(())
     }
 
-    /// New stamps take the place of the evidence, so a doubt that lasts counts as a yes.
-    fn may_be_restored(&self) -> Result<bool, HomeError> {
-        let once = |_| self.is_restored().inspect_err(|_| thread::sleep(TRY_AGAIN)).ok();
-        (1..TRIES).find_map(once).map_or_else(|| self.is_restored(), Ok).or_else(|error| {
-            // Without these two no start succeeds, so the evidence can wait for the next.
-            for folder in [self.chain_dir(), self.consensus_dir()] {
-                stamps(&folder).map_err(HomeError::io(&folder))?;
-            }
-            tracing::warn!(%error, "cannot tell whether this data is a copy; check the disk");
-            Ok(true)
-        })
-    }
-
-    fn is_restored(&self) -> io::Result<bool> {
-        self.ensure_owner_shows()?;
-        let chain = self.chain_dir();
-        let is_declared = self.data.join(RESTORED_FILE).try_exists()?;
-        // The state of genesis alone would make a founder of it.
-        let has_data = chain.try_exists()? || self.state_dir().try_exists()?;
-        let was_swapped = has_data && number(&stamps(&chain)?) < self.newest_stamp()?;
-        let count = self.vote_count();
-        let is_old = was_swapped || count.is_short()? || has_data && count.is_behind_memory()?;
-        Ok(is_old || is_copy(&chain)? || is_copy(&self.consensus_dir())? || is_declared)
-    }
-
-    pub(super) fn stamp_anew(&self) {
+    fn stamp_anew(&self) {
         // A state that got its name after the stamp would pass for a copy, and hold up the next start.
         let _ = fs::create_dir(self.state_dir());
         let _ = data::name_state(&self.path, self.genesis.chain_id());
         let _ = self.vote_count().level();
-        let own = stamps(&self.chain_dir()).map(|it| number(&it));
-        let number = self.newest_stamp().into_iter().chain(own).max().unwrap_or(0) + 1;
+        let noted = notes(&self.path, self.genesis.chain_id());
+        let earlier = [stamps(&self.chain_dir()), stamps(&self.consensus_dir()), noted];
+        let number = earlier.iter().flatten().map(|it| number(it)).max().unwrap_or(0) + 1;
         // A node must be able to start on a full disk. The old stamp then stays.
         let _ = stamp(&self.chain_dir(), number, Linked::spoil);
         // Its blocks may be the only copy, so a start does not wait for a sync of the votes' disk.
@@ -107,13 +100,6 @@ impl Home {
         }
         for folder in [self.chain_dir(), votes] {
             let _ = owner::name(&folder, &self.key.mesh_key());
-        }
-    }
-
-    /// Keeps an ended chain's data elsewhere in the home from making new data look older than that.
-    pub(super) fn outdate_other_stamps(&self) {
-        if self.newest_stamp().is_ok_and(|it| it > 0) {
-            self.stamp_anew();
         }
     }
 
@@ -132,39 +118,45 @@ impl Home {
         )
     }
 
-    /// A job that notes in `trust/` which stamp the data has, so that older data is known as such wherever it
-    /// has been meanwhile. It fails in a home that is read-only.
-    pub(crate) fn note_stamp(&self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
-        let folders =
-            [self.chain_dir(), self.consensus_dir(), self.data.clone(), self.path.clone()];
-        let (trust, chain_id) = (self.path.join(TRUST_DIR), *self.genesis.chain_id());
-        move || {
-            fs::create_dir_all(&trust)?;
-            // No power cut may leave the note ahead of the data.
-            folders.iter().try_for_each(|it| durable::sync_folder(it))?;
-            let note = trust.join(format!("{STAMP}{}.{chain_id}", number(&stamps(&folders[0])?)));
-            File::create(&note)?;
-            durable::sync_folder(&trust)?;
-            stamps(&trust)?
-                .iter()
-                .filter(|old| **old != note && number_of(old).is_some())
-                .try_for_each(fs::remove_file)
+    /// A job for when the node has a block. It notes that in `trust/`, and from the first vote on also which stamp the
+    /// data has, so that older data is known as such wherever it has been meanwhile. A run that signs nothing
+    /// outdates no data. It fails in a home that is read-only.
+    pub(crate) fn note_stamp(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        let (home, chain_id) = (self.path.clone(), *self.genesis.chain_id());
+        let memory = self.memory.votes.clone();
+        async move {
+            let path = home.clone();
+            let stamp = blocking(move || {
+                let stamp = durable_stamp(&path)?;
+                if number(&notes(&path, &chain_id)?) == 0 {
+                    note(&path, &chain_id, stamp.min(1))?;
+                }
+                io::Result::Ok(stamp)
+            });
+            let stamp = stamp.await?;
+            memory.first_vote().await;
+            blocking(move || note(&home, &chain_id, stamp)).await
         }
     }
+}
 
-    /// A move keeps birth times, but the data that was used meanwhile was noted, or is still in the home.
-    fn newest_stamp(&self) -> io::Result<u64> {
-        // The node has not run on what it may not list, such as `lost+found`.
-        let if_allowed = |files: io::Result<Vec<PathBuf>>| match files {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
-            files => files,
-        };
-        let mut all = if_allowed(notes(&self.path, self.genesis.chain_id()))?;
-        for data in if_allowed(list(&self.path))? {
-            all.extend(if_allowed(stamps(&data.join("chain")))?);
-        }
-        Ok(number(&all))
-    }
+/// The number of the data's stamp. No power cut may leave a note ahead of that.
+fn durable_stamp(home: &Path) -> io::Result<u64> {
+    fs::create_dir_all(home.join(TRUST_DIR))?;
+    let folders = [chain_dir(home), consensus_dir(home), home.join(DATA_DIR), home.into()];
+    folders.iter().try_for_each(|it| durable::sync_folder(it))?;
+    Ok(number(&stamps(&chain_dir(home))?))
+}
+
+fn note(home: &Path, chain_id: &ChainId, stamp: u64) -> io::Result<()> {
+    let trust = home.join(TRUST_DIR);
+    let note = trust.join(format!("{STAMP}{stamp}.{chain_id}"));
+    File::create(&note)?;
+    durable::sync_folder(&trust)?;
+    notes(home, chain_id)?
+        .iter()
+        .filter(|old| **old != note && number_of(old).is_some())
+        .try_for_each(fs::remove_file)
 }
 
 /// Whether `home` shows that its node has had a block, whatever is left of its data.
@@ -172,9 +164,14 @@ pub fn has_had_a_block(home: &Path, chain_id: &ChainId) -> bool {
     notes(home, chain_id).is_ok_and(|it| number(&it) > 0)
 }
 
+/// The node has noted nothing in a folder that it may not list.
 fn notes(home: &Path, chain_id: &ChainId) -> io::Result<Vec<PathBuf>> {
-    let (mut notes, chain_id) = (stamps(&home.join(TRUST_DIR))?, chain_id.to_string());
-    notes.retain(|note| note.extension().is_some_and(|it| *it == *chain_id));
+    let mut notes = match list_if_there(&home.join(TRUST_DIR)) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Vec::new(),
+        files => files?,
+    };
+    let chain_id = chain_id.to_string();
+    notes.retain(|note| is_stamp(note) && note.extension().is_some_and(|it| *it == *chain_id));
     Ok(notes)
 }
 
@@ -254,8 +251,12 @@ fn number_of(stamp: &Path) -> Option<u64> {
     stamp.file_stem()?.to_str()?.strip_prefix(STAMP)?.parse().ok()
 }
 
+/// Only a record has an extension, which is a time. So an operator's `origin-1.bak` is none of them.
 fn stamps(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    Ok(list_if_there(folder)?.into_iter().filter(|file| is_stamp(file)).collect())
+    let is_time = |it: &OsStr| it.as_encoded_bytes().iter().all(u8::is_ascii_digit);
+    let is_record = |it: &Path| number_of(it).is_some() && it.extension().is_some_and(is_time);
+    let is_own = |it: &PathBuf| is_stamp(it) && (it.extension().is_none() || is_record(it));
+    Ok(list_if_there(folder)?.into_iter().filter(is_own).collect())
 }
 
 #[cfg(test)]
@@ -277,6 +278,7 @@ mod tests {
             ("true", false),
             ("mv data away && mv away data", false),
             ("rm data/origin-2", false),
+            ("for file in data/*; do cp $file $file.bak; done", false),
             ("rm data/origin-2.*", false),
             ("rm -r data && cp -a backup data", true),
             ("rm -r data && cp -r backup data", true),
@@ -305,6 +307,7 @@ mod tests {
             ("true", false),
             ("chmod -R g+w data && touch data/*", false),
             ("truncate -s 0 data/*", false),
+            ("cp data/origin-running data/origin-running.bak", false),
             ("cp -a backup/. data", true),
             ("cp -r backup/. data", true),
             ("mv backup/* data", true),

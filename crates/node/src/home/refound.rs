@@ -156,7 +156,6 @@ impl Home {
         data::move_state(state, &to).map_err(HomeError::io(&to))?;
         data::name_state(&self.path, self.genesis.chain_id())?;
         Self::mark_newcomer(&self.path, &Secret::read(&self.path.join(KEY_FILE))?)?;
-        self.outdate_other_stamps();
         let mark = || {
             fs::create_dir_all(&trust)?;
             File::create(self.founded_mark(self.genesis.chain_id()))?;
