@@ -5,7 +5,7 @@
 const POLYNOMIAL: u32 = 0xEDB8_8320;
 
 /// `difference` is the XOR of the checksum that `record` has and the one that was saved with it.
-pub(super) fn mended(mut record: Vec<u8>, difference: u32) -> Option<Vec<u8>> {
+pub(crate) fn mended(mut record: Vec<u8>, difference: u32) -> Option<Vec<u8>> {
     // The bit is in the saved checksum.
     if difference.count_ones() <= 1 {
         return Some(record);
