@@ -1,13 +1,37 @@
 //! The blocks that a validator voted for, and that are in no archive.
 
-use std::{fs, slice, time::Duration};
+use std::{collections::BTreeSet, fs, slice, time::Duration};
 
 use kestrel_ledger::{Action, Block, Header, testing};
 
 use crate::world::{FOLLOWER, Node, Options, World, eventually, via};
 
+/// Of how many blocks any file is left.
 fn voted_files(node: &Node) -> usize {
-    fs::read_dir(node.dir.path().join("voted")).map_or(0, Iterator::count)
+    let files = fs::read_dir(node.dir.path().join("voted")).into_iter().flatten().flatten();
+    BTreeSet::from_iter(files.map(|it| it.path().with_extension(""))).len()
+}
+
+#[tokio::test]
+async fn a_voted_block_outlasts_any_flipped_bit_and_the_loss_of_either_file() {
+    let mut world = World::new();
+    let block = world.grow(1)[0].block.clone();
+    let node = world.start(FOLLOWER, Options::default());
+    node.chain.keep_voted(block.clone()).await.unwrap();
+    let file = node.dir.path().join(format!("voted/1-{}", block.digest()));
+    let is_kept = async || node.chain.voted_block(block.digest()).await.as_ref() == Some(&block);
+    for file in [file.with_extension("parity"), file] {
+        let Ok(sound) = fs::read(&file) else { continue };
+        for at in 0..sound.len() {
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1 << (at % 8);
+            fs::write(&file, bytes).unwrap();
+            assert!(is_kept().await, "byte {at} of {}", file.display());
+        }
+        fs::remove_file(&file).unwrap();
+        assert!(is_kept().await, "without {}", file.display());
+        fs::write(&file, sound).unwrap();
+    }
 }
 
 /// No consensus runs here, and no backfill is allowed to the voters, as in a node that is retired,
