@@ -1,11 +1,13 @@
 //! The private decoders, for `fuzz/`.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use commonware_consensus::marshal::coding::types::coding_config_for_participants;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
 use kestrel_ledger::{Block, ChainId, NodeKey, Transfer, engine::round};
-use kestrel_safety::{Claim, Term};
+use kestrel_safety::{Claim, Fence, Guard, Moment, Term};
 
 pub use crate::vote_store::fuzzing::{
     read_view_files, read_vote_log, vote_record, vote_records, write_vote_log,
@@ -16,6 +18,7 @@ use crate::{
         slices::{Label, Slice},
     },
     signing::{
+        evidence::Executed,
         inquiry::{Message, Reply, Request},
         terms::{Asking, Telling},
     },
@@ -25,9 +28,38 @@ use crate::{
 /// In a set so large, a short slice does not travel whole.
 const VALIDATORS: u16 = 1000;
 
-/// A message of the fence. Gives the encoding of what it took.
+/// A message of the fence, which is also acted on. Gives the encoding of what it took.
 pub fn inquiry(bytes: &[u8]) -> Option<Vec<u8>> {
-    Some(Message::decode(bytes.to_vec().into())?.encode().as_ref().to_vec())
+    let message = Message::decode(bytes.to_vec().into())?;
+    match &message {
+        Message::Ask(request, _) => answer(request),
+        Message::Answer(reply, _) => hear(reply.claim),
+        Message::Refusal(_) => {}
+    }
+    Some(message.encode().as_ref().to_vec())
+}
+
+fn answer(request: &Request) {
+    let (me, now) = (PrivateKey::from_seed(1).public_key(), Instant::now());
+    let guard = Guard::<_, Executed>::new(me, round(3, 5), false, now);
+    guard.claim(Duration::from_millis(request.ago_ms), Moment::at(now));
+}
+
+/// One peer after the other makes this claim, and the fence is asked all that a node asks of it.
+fn hear(claim: Claim) {
+    let (voters, mut fence) = ([0, 1, 2, 3], Fence::new(0, round(3, 5), true));
+    fence.catch_up(round(3, 0).epoch(), false);
+    for peer in 1..4 {
+        fence.hear(peer, claim);
+        for round in [round(3, 6), claim.signed, claim.timed_out] {
+            fence.expects_to_bar(round);
+            fence.is_past_earlier_votes(round, &voters);
+            fence.observe_final(round, voters.into());
+            if fence.permission(round, &voters).admits_nullify() {
+                fence.record_vote(round, &voters);
+            }
+        }
+    }
 }
 
 /// One of each kind.

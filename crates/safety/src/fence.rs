@@ -243,7 +243,8 @@ impl<K: Ord + Clone> Fence<K> {
         let others =
             self.claims.iter().filter(|(key, it)| **key != self.me && it.ever_signed.is_some());
         let middle = nth_lowest(others.clone().count() / 2 + 1, others.map(|(_, it)| it.signed));
-        middle.is_some_and(|it| round <= Round::new(it.epoch(), it.view().next()))
+        let before = round.view().previous().unwrap_or(View::zero());
+        middle.is_some_and(|it| Round::new(round.epoch(), before) <= it)
     }
 
     /// Whether no earlier process can have signed a `finalize` after `tip`. That is the round which

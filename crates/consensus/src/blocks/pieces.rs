@@ -12,7 +12,10 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::{Hasher, Sha256, ed25519::Signature, sha256::Digest};
 use commonware_parallel::Strategy;
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{MAX_TRANSFERS, Transfer, engine::Coding};
+use kestrel_ledger::{
+    MAX_TRANSFERS, Transfer,
+    engine::{Coding, read_round},
+};
 
 use super::slices::{Label, MAX_SLICES, Slice, most_bytes};
 
@@ -158,7 +161,7 @@ impl Message {
 
     /// The round of a message, which says under which set to decode it.
     pub fn round(bytes: &IoBuf) -> Option<Round> {
-        Round::read(&mut bytes.clone()).ok()
+        read_round(&mut bytes.clone()).ok()
     }
 
     /// Takes no piece that is longer than its label says.
@@ -167,7 +170,7 @@ impl Message {
     }
 
     fn read(bytes: &mut impl Buf, counts: Config) -> Result<Self, Error> {
-        match (Round::read(bytes)?, u8::read(bytes)?) {
+        match (read_round(bytes)?, u8::read(bytes)?) {
             (round, 0) => Ok(Self::Want(round, u16::read(bytes)?)),
             (round, 1) => Ok(Self::Got(round, u8::read(bytes)?)),
             (round, 2) => {

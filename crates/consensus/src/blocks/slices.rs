@@ -67,7 +67,8 @@ impl Slice {
         let list = ((..=MAX_TRANSFERS).into(), ());
         match u8::read(bytes)? {
             0 => {
-                let parent = Option::read_cfg(bytes, &((), ()))?;
+                let parent: Option<(View, _)> = Option::read_cfg(bytes, &((), ()))?;
+                engine::bounded(parent.map_or(0, |(view, _)| view.get()))?;
                 Ok(Self::Transfers(Vec::read_cfg(bytes, &list)?, parent))
             }
             tag @ (1 | 2) => {

@@ -3,9 +3,8 @@
 //! Kinds 0 and 1 say nothing of terms, and are all that `728ee5cb` knows. It ignores the others.
 
 use commonware_codec::{Encode, Read, ReadExt};
-use commonware_consensus::types::Round;
 use commonware_runtime::IoBuf;
-use kestrel_ledger::{MAX_CHANGES, MAX_VALIDATORS};
+use kestrel_ledger::{MAX_CHANGES, MAX_VALIDATORS, engine::read_round};
 use kestrel_safety::Claim;
 
 use super::terms::{Asking, Telling};
@@ -74,8 +73,7 @@ impl Message {
             }
             kind @ (1 | 3) => {
                 let (nonce, age_ms) = (read(bytes)?, read(bytes)?);
-                let (signed, ever_signed): (Round, _) = (read(bytes)?, read(bytes)?);
-                let claim = Claim { signed, ever_signed, timed_out: read(bytes)? };
+                let claim = read_claim(bytes)?;
                 let (was_shared, is_complete) = (read(bytes)?, read(bytes)?);
                 let terms = if kind == 1 { None } else { Some(read_telling(bytes)?) };
                 Self::Answer(Reply { nonce, age_ms, claim, was_shared, is_complete }, terms)
@@ -87,6 +85,12 @@ impl Message {
     }
 }
 
+fn read_claim(bytes: &mut IoBuf) -> Option<Claim> {
+    let signed = read_round(bytes).ok()?;
+    let ever_signed = if read(bytes)? { Some(read_round(bytes).ok()?) } else { None };
+    Some(Claim { signed, ever_signed, timed_out: read_round(bytes).ok()? })
+}
+
 fn read_telling(bytes: &mut IoBuf) -> Option<Telling> {
     let (shown, synced) = (read(bytes)?, read_term(bytes).ok()?);
     let highest = Vec::read_cfg(bytes, &((..=MAX_VALIDATORS + MAX_CHANGES).into(), ())).ok()?;
@@ -95,4 +99,32 @@ fn read_telling(bytes: &mut IoBuf) -> Option<Telling> {
 
 fn read<T: Read<Cfg = ()>>(bytes: &mut IoBuf) -> Option<T> {
     T::read(bytes).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::engine::{NUMBER_LIMIT, round};
+    use kestrel_safety::Fence;
+
+    use super::*;
+
+    #[test]
+    fn a_claim_is_refused_if_no_chain_reaches_it_and_no_other_overflows_the_fence() {
+        for place in 0..6 {
+            for number in [0, NUMBER_LIMIT - 1, NUMBER_LIMIT, u64::MAX] {
+                let at = |it| if it == place { number } else { 7 };
+                let [signed, ever, timed_out] = [0, 2, 4].map(|it| round(at(it), at(it + 1)));
+                let claim = Claim { signed, ever_signed: Some(ever), timed_out };
+                let (was_shared, is_complete) = (false, true);
+                let reply = Reply { nonce: 1, age_ms: 1, claim, was_shared, is_complete };
+                let answer = Message::Answer(reply, None);
+                let expected = (number < NUMBER_LIMIT).then(|| answer.clone());
+                assert_eq!(Message::decode(answer.encode()), expected);
+
+                let mut fence = Fence::new(0, round(0, 0), true);
+                fence.hear(1, claim);
+                assert_eq!(fence.expects_to_bar(round(7, 7)), signed >= round(7, 6));
+            }
+        }
+    }
 }

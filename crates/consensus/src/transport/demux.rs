@@ -13,13 +13,13 @@ use std::{
 };
 
 use commonware_actor::Feedback;
-use commonware_codec::ReadExt;
-use commonware_consensus::types::Epoch;
+use commonware_codec::{Read, ReadExt};
+use commonware_consensus::types::{Epoch, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{BlockedSubscription, Blocker, Message, Receiver};
 use commonware_runtime::IoBuf;
 use commonware_utils::NZUsize;
-use kestrel_ledger::MAX_VALIDATORS;
+use kestrel_ledger::{MAX_VALIDATORS, engine::bounded};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -64,12 +64,17 @@ pub(crate) struct Purging<B> {
 }
 
 impl Demux {
-    /// Sorts what arrives, and shows each message to `notice` first.
+    /// Sorts the votes or certificates that arrive, and shows each to `notice` first.
     pub async fn run(&self, inlet: Inlet, notice: impl Fn(&PublicKey, Epoch, &IoBuf)) -> Error {
-        inlet.serve(|peer, bytes| self.sort(peer, bytes, &notice)).await
+        let sort = |peer, bytes| {
+            if has_bounded_round(&bytes) {
+                self.sort(peer, bytes, &notice);
+            }
+        };
+        inlet.serve(sort).await
     }
 
-    /// The same for one message.
+    /// The same for one message of any kind.
     pub fn sort(
         &self,
         peer: PublicKey,
@@ -77,6 +82,7 @@ impl Demux {
         notice: impl Fn(&PublicKey, Epoch, &IoBuf),
     ) {
         if let Ok(epoch) = Epoch::read(&mut bytes)
+            && bounded(epoch.get()).is_ok()
             && bytes.len() <= MAX_VOTE
         {
             notice(&peer, epoch, &bytes);
@@ -104,6 +110,15 @@ impl Demux {
     pub fn purging<B>(&self, blocker: B) -> Purging<B> {
         Purging { blocker, blocked: self.blocked.clone() }
     }
+}
+
+/// Each vote and certificate begins with its kind and its round. What does not is left to the engine, which blocks its sender.
+fn has_bounded_round(message: &IoBuf) -> bool {
+    let Ok((_, _, round)) = <(Epoch, u8, Round)>::read_cfg(&mut message.clone(), &((), (), ()))
+    else {
+        return true;
+    };
+    bounded(round.epoch().get()).and(bounded(round.view().get())).is_ok()
 }
 
 impl<B: Blocker<PublicKey = PublicKey>> Blocker for Purging<B> {
@@ -158,8 +173,12 @@ impl Receiver for Feed {
 
 #[cfg(test)]
 mod tests {
+    use commonware_codec::Encode;
     use commonware_cryptography::Signer;
-    use kestrel_ledger::testing::node_key;
+    use kestrel_ledger::{
+        engine::{NUMBER_LIMIT, round},
+        testing::node_key,
+    };
 
     use super::*;
 
@@ -176,6 +195,15 @@ mod tests {
         fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
             unreachable!("the test does not subscribe")
         }
+    }
+
+    #[test]
+    fn no_vote_of_a_round_that_no_chain_reaches_is_passed_on() {
+        let passes = |epoch, view| {
+            has_bounded_round(&(Epoch::new(3), 1u8, round(epoch, view)).encode().into())
+        };
+        assert!(passes(3, NUMBER_LIMIT - 1));
+        assert!(!passes(3, NUMBER_LIMIT) && !passes(u64::MAX, 1));
     }
 
     #[tokio::test]

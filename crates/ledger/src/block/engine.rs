@@ -1,5 +1,6 @@
 //! The consensus engine's types as Kestrel fills them in, and the traits it asks of a block.
 
+use commonware_codec::{Buf, ReadExt};
 use commonware_coding::ReedSolomon;
 use commonware_consensus::{
     CertifiableBlock, Heightable,
@@ -12,7 +13,7 @@ use commonware_cryptography::{
 };
 
 pub use crate::validators::Votes;
-use crate::{Block, ChainId, Digest, ValidatorSet};
+use crate::{Block, ChainId, DecodeError, Digest, ValidatorSet};
 
 /// How blocks are cut into shards.
 pub type Coding = ReedSolomon<Sha256>;
@@ -40,6 +41,21 @@ pub(crate) fn bare_commitment(block: Digest, set: &ValidatorSet) -> Commitment {
 /// The engine's name for a view of an epoch.
 pub fn round(epoch: u64, view: u64) -> Round {
     Round::new(Epoch::new(epoch), View::new(view))
+}
+
+/// No chain reaches this height, epoch or view. Decoders refuse it, so that a sum of two such numbers cannot overflow.
+pub const NUMBER_LIMIT: u64 = 1 << 62;
+
+/// A height, epoch or view from a peer, if it is below [`NUMBER_LIMIT`].
+pub fn bounded(number: u64) -> Result<u64, DecodeError> {
+    let error = DecodeError::Invalid("number", "no chain reaches that height, epoch or view");
+    (number < NUMBER_LIMIT).then_some(number).ok_or(error)
+}
+
+/// Reads a round whose epoch and view are [`bounded`].
+pub fn read_round(buf: &mut impl Buf) -> Result<Round, DecodeError> {
+    let read = Round::read(buf)?;
+    Ok(round(bounded(read.epoch().get())?, bounded(read.view().get())?))
 }
 
 impl Digestible for Block {

@@ -92,20 +92,48 @@ impl Read for Header {
 
     fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
         Ok(Self {
-            height: u64::read(buf)?,
+            height: read_number(buf)?,
             parent: Digest::read(buf)?,
             timestamp: u64::read(buf)?,
             state_root: Hash(ReadExt::read(buf)?),
             body: Digest::read(buf)?,
             set: Digest::read(buf)?,
             context: Context {
-                round: engine::round(u64::read(buf)?, u64::read(buf)?),
+                round: engine::round(read_number(buf)?, read_number(buf)?),
                 leader: ReadExt::read(buf)?,
-                parent: (View::new(u64::read(buf)?), ReadExt::read(buf)?),
+                parent: (View::new(read_number(buf)?), ReadExt::read(buf)?),
             },
             changes: read_list(buf, MAX_CHANGES)?,
         })
     }
 }
 
+fn read_number(buf: &mut impl Buf) -> Result<u64, DecodeError> {
+    engine::bounded(u64::read(buf)?)
+}
+
 serde_as_hex!(Header);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{engine::NUMBER_LIMIT, testing::Committee};
+
+    #[test]
+    fn a_height_epoch_or_view_that_no_chain_reaches_is_not_decoded() {
+        let sound = Committee::new(4, 10, Hash([0; 32])).step().block.header().clone();
+        let changes: [fn(&mut Header, u64); 4] = [
+            |header, it| header.height = it,
+            |header, it| header.context.round = engine::round(it, 1),
+            |header, it| header.context.round = engine::round(0, it),
+            |header, it| header.context.parent.0 = View::new(it),
+        ];
+        for change in changes {
+            for number in [NUMBER_LIMIT - 1, NUMBER_LIMIT, u64::MAX] {
+                let mut header = sound.clone();
+                change(&mut header, number);
+                assert_eq!(Header::from_bytes(&header.to_bytes()).is_ok(), number < NUMBER_LIMIT);
+            }
+        }
+    }
+}
