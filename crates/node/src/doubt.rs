@@ -92,8 +92,8 @@ impl Doubt {
         let (what, condition, command) =
             match home::is_new(&self.home, self.chain.genesis().chain_id()) {
                 true => (
-                    "this new home was copied, or its machine has rebooted",
-                    "no copy of it has ever run",
+                    "nothing shows that this new home is the first with its key",
+                    "its key has NEVER voted on this chain",
                     "begin",
                 ),
                 false => (

@@ -76,6 +76,9 @@ impl Args {
                  run this again with the backup before you start it"
             );
         }
+        if is_founder && last.is_some() {
+            crate::setup::advise_founder(&self.home);
+        }
         eprintln!("Start the node, give its clients the new genesis, and back up to a new folder.");
         Ok(())
     }

@@ -78,6 +78,7 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
     for node in 0..4 {
         let accounts = if node < 2 { "--accounts-file accounts" } else { "" };
         shell.ok(&init(node, &format!("--key k{node} {accounts}")));
+        shell.ok(&format!("validator begin --home n{node}"));
         nodes.push(shell.start_node(&format!("n{node}"), "--fill off"));
     }
     shell.await_status("n1", |status| status["height"].as_u64() > Some(0));

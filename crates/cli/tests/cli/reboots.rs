@@ -166,3 +166,29 @@ fn without_a_tmpfs_a_running_node_takes_the_operators_word_and_warns() {
     await_blocks(&shell, 0, 1);
     shell.await_status("net/node2", |it| it["host_warnings"][0]["code"] == "no_memory_mark");
 }
+
+/// Nothing on their machines knows of the first history.
+#[test]
+fn founders_that_load_the_accounts_again_begin_no_second_history_unasked() {
+    let shell = Shell::new();
+    let rich = shell.ok("keygen rich.key");
+    shell.write("accounts.csv", format!("address,balance\n{rich},7\ntotal,7\n"));
+    let port = shell.base_port;
+    shell
+        .ok(&format!("testnet net --validators 4 --accounts-file accounts.csv --base-port {port}"));
+    run_for_a_while(&shell);
+    std::fs::rename(shell.path("net"), shell.path("lost")).unwrap();
+    shell.wipe_memory();
+    let _nodes = [0, 1, 2].map(|node| {
+        let flags = format!("--key lost/node{node}/node.key --base-port {}", port + 3 * node);
+        let founding = "--genesis lost/genesis.json --accounts-file accounts.csv";
+        shell.ok(&format!("init --home {} {founding} {flags}", home(node)));
+        start(&shell, node)
+    });
+    for node in 0..2 {
+        let command = await_advice(&shell, node, &[0, 1, 2]);
+        assert!(command.starts_with("validator begin --home /"), "{command}");
+        shell.ok(&command);
+    }
+    await_blocks(&shell, 2, 1);
+}

@@ -122,6 +122,16 @@ fn copies_beside_the_files_of_the_data_are_no_evidence() {
     in_homes(&shell, [3], NO_MARK);
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "it counts as lost")]
+fn a_cleaner_of_empty_files_costs_no_disk() {
+    let shell = Shell::with_testnet("--copy-state");
+    run_for_a_while(&shell);
+    in_homes(&shell, [3], "find data -type f -empty -delete");
+    assert!(!start_says_restored(&shell, 3), "it counts as lost");
+}
+
 #[test]
 fn disks_whose_stamps_could_not_be_examined_wait_for_their_operators_word() {
     let mut shell = Shell::with_testnet("--copy-state");

@@ -19,8 +19,7 @@ use kestrel_chain::durable::{replace, sync_folder};
 use kestrel_ledger::{ChainId, Genesis};
 
 use super::{
-    CONFIG_FILE, GENESIS_FILE, Home, HomeError, KEY_FILE, Memory, PROMOTE_FILE, RESTORED_FILE,
-    Secret, TRUST_DIR,
+    CONFIG_FILE, GENESIS_FILE, Home, HomeError, Memory, PROMOTE_FILE, RESTORED_FILE, TRUST_DIR,
     aside::{UNFINISHED, move_all},
     create_durably, data, data_folders,
     folders::{ASIDE, list_if_there, present},
@@ -155,7 +154,7 @@ impl Home {
         let (trust, to) = (self.path.join(TRUST_DIR), self.state_dir());
         data::move_state(state, &to).map_err(HomeError::io(&to))?;
         data::name_state(&self.path, self.genesis.chain_id())?;
-        Self::mark_newcomer(&self.path, &Secret::read(&self.path.join(KEY_FILE))?)?;
+        Self::mark_founder(&self.path, &self.key.mesh_key())?;
         let mark = || {
             fs::create_dir_all(&trust)?;
             File::create(self.founded_mark(self.genesis.chain_id()))?;

@@ -216,6 +216,7 @@ fn new_keys_and_governors_found_the_next_chain_and_that_can_be_continued_too() {
             "init --home new{node} --genesis new-genesis.json --key {key} --base-port {port}"
         ));
         shell.ok(&format!("{REFOUND} new{node} kept"));
+        shell.ok(&format!("validator begin --home new{node}"));
         shell.start_node(&format!("new{node}"), "")
     });
     shell.await_status("new0", |it| it["durable"] == true && it["height"].as_u64() > Some(0));
