@@ -29,7 +29,7 @@ pub struct Args {
     /// Check a receipt against the genesis or the checkpoint alone, and print what it proves
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
-    /// Prove a receipt under today's validators, also on a chain that continues its own, and write it out anew
+    /// Prove a receipt under today's validators, also on a chain that continues its own, and write the new one to standard output
     #[arg(long, value_name = "FILE")]
     renew: Option<PathBuf>,
     #[command(flatten)]
@@ -58,7 +58,7 @@ impl Args {
         };
         eprintln!("{}", describe(&payment));
         if io::stdout().is_terminal() {
-            eprintln!("To keep the receipt, which is binary, add `> FILE`.");
+            eprintln!("To keep the receipt, which is binary, add `> {}`.", unused_name());
             return Ok(());
         }
         io::stdout().write_all(&receipt.to_bytes())?;
@@ -78,6 +78,13 @@ impl Args {
         };
         client.receipt(height, place).await.context("it is final, but no node gives a receipt")
     }
+}
+
+/// A name that no file here has. A shell empties the file after `>` before the command runs, so a hint must
+/// not be taken for the receipt that is being renewed, or for any other.
+fn unused_name() -> String {
+    let mut names = (1..).map(|number| format!("new-{number}.receipt"));
+    names.find(|it| Path::new(it).symlink_metadata().is_err()).expect("the names never end")
 }
 
 fn read(path: &Path) -> Result<ProvenReceipt> {

@@ -97,6 +97,34 @@ fn a_repeated_init_finishes_a_half_made_home_and_refuses_another_key_or_chain() 
 }
 
 #[test]
+fn a_repeated_init_never_deletes_the_key_that_it_finds() {
+    let shell = Shell::with_testnet("");
+    for (home, source) in [("piped", "/dev/stdin"), ("linked", "other/node.key")] {
+        let key = format!("{home}/node.key");
+        fs::create_dir(shell.path(home)).unwrap();
+        shell.ok(&format!("keygen {key}"));
+        let secret = shell.read(&key);
+        // As a second mount of the volume, this has another canonical path.
+        fs::create_dir_all(shell.path("other")).unwrap();
+        let _ = fs::remove_file(shell.path("other/node.key"));
+        fs::hard_link(shell.path(&key), shell.path("other/node.key")).unwrap();
+        let init = |more: &str| {
+            let (from, mut to) = std::io::pipe().unwrap();
+            std::io::Write::write_all(&mut to, secret.as_bytes()).unwrap();
+            drop(to);
+            let flags = format!("--home {home} --genesis net/genesis.json --key {source} {more}");
+            let mut init = shell.command(&format!("init --if-missing {flags}"));
+            init.stdin(from).output().unwrap().status.success()
+        };
+        assert!(!init("--accounts-file missing"));
+        assert_eq!(shell.read(&key), secret);
+        assert!(init(""));
+        assert_eq!(shell.read(&key), secret);
+        assert!(shell.path(home).join("config.toml").exists());
+    }
+}
+
+#[test]
 fn kubernetes_neither_stops_pods_by_itself_nor_hides_unready_ones_from_clients() {
     let object = |mark| MANIFEST.split("---").find(|it| it.contains(mark)).unwrap();
     assert!(object("kind: StatefulSet").contains("updateStrategy: {type: OnDelete}"));

@@ -237,6 +237,11 @@ fn refounding_old_receipts_verify_lost_ones_do_not_and_no_deadline_is_signed_ane
     }
     shell
         .fails("receipt --renew lost.receipt", "the state has another leaf for its block, or none");
+    // On a terminal it names a file for the shell, which must not be one that exists.
+    std::fs::copy(shell.path("kept.receipt"), shell.path("new-1.receipt")).unwrap();
+    let terminal = std::fs::File::options().write(true).open("/dev/ptmx").unwrap();
+    let hint = shell.command("receipt --renew new-1.receipt").stdout(terminal).output().unwrap();
+    assert!(String::from_utf8_lossy(&hint.stderr).contains("add `> new-2.receipt`"), "{hint:?}");
     save(shell, "receipt --renew kept.receipt", "renewed");
     assert_eq!(field(&shell.ok("receipt --check renewed"), "for"), "kept");
     assert_eq!(field(&shell.ok("fees"), "burned"), (12 + 2).to_string());
