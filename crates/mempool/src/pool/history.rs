@@ -79,7 +79,7 @@ pub(crate) struct History {
     given_up: Option<Round>,
     /// The newest final height seen.
     pub height: u64,
-    /// The earlier of that block's timestamp and this node's clock, so that neither alone ends a deadline.
+    /// [The time](super::time) at that block.
     pub time: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     pub clock: u64,

@@ -9,10 +9,13 @@
 //! only the first leaves this node, since no other node would know which that was.
 
 mod adoption;
+mod leaving;
 mod order;
 mod parking;
+mod queues;
 mod rivals;
 mod room;
+pub(super) mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
 
@@ -20,7 +23,10 @@ use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Deadline, Transfer, TransferId};
 
 pub(crate) use self::order::{Cursor, Place};
-use self::order::{Lack, Rank, Stage};
+use self::{
+    order::{Lack, Rank, Stage},
+    queues::{Queue, Queues},
+};
 use super::{
     batch::{Identified, last_nonce, records, units},
     history::History,
@@ -57,6 +63,8 @@ struct Entry {
     is_behind_a_rival: bool,
     /// Unlike the one in its rank, this never changes.
     first_arrival: u64,
+    /// The arrival at which it passed its rivals, or 0.
+    passed_at: u64,
     /// By the pool's clock: when a client last sent it, and when it came to its stage.
     born: u64,
     since: u64,
@@ -85,32 +93,6 @@ impl Entry {
 
     fn is_parked(&self) -> bool {
         matches!(self.stage, Stage::Parked(_))
-    }
-}
-
-#[derive(Default)]
-struct Queue {
-    due: BTreeMap<Rank, TransferId>,
-    /// The strays among those, by when they became due. A reader may have passed their ranks by then.
-    risen: BTreeMap<u64, (Rank, TransferId)>,
-    /// By their own arrival.
-    early: BTreeMap<Rank, TransferId>,
-    /// The records of those that are due, and of the early ones.
-    due_size: usize,
-    early_size: usize,
-    /// Grows with each of its transfers that becomes final, and fades.
-    merit: usize,
-    /// The same for those of a peer that are parked.
-    junk: usize,
-    /// By the pool's clock, until when it counts as moving because of that.
-    moves_until: u64,
-    /// How far those that are due have been searched for senders whose next nonce is unknown.
-    searched_to: Rank,
-}
-
-impl Queue {
-    fn len(&self) -> usize {
-        self.due_size + self.early_size
     }
 }
 
@@ -158,9 +140,9 @@ impl Sender {
 
 pub(crate) struct Outbox {
     config: Config,
-    entries: HashMap<TransferId, Box<Entry>>,
-    senders: HashMap<Address, Sender>,
-    queues: BTreeMap<Client, Queue>,
+    entries: hash_map::HashMap<TransferId, Box<Entry>, steps::Hasher>,
+    senders: hash_map::HashMap<Address, Sender, steps::Hasher>,
+    queues: Queues,
     /// For each [`Lack`], by the time at which they were parked, and their arrival.
     parked: [BTreeMap<(u64, u64), TransferId>; 2],
     /// The records of all entries, and of those.
@@ -193,9 +175,9 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(config: Config) -> Self {
         Self {
-            entries: HashMap::default(),
-            senders: HashMap::default(),
-            queues: BTreeMap::new(),
+            entries: Default::default(),
+            senders: Default::default(),
+            queues: Queues::default(),
             parked: Default::default(),
             size: 0,
             parked_size: [0; 2],
@@ -229,24 +211,21 @@ impl Outbox {
         self.queues.get(&client).map_or(0, Queue::len)
     }
 
-    fn shares(&self) -> Shares {
-        Shares::of(self.queues.values().filter(|it| it.len() > 0).map(|it| it.merit))
-    }
-
     /// How many of those have no gap before them.
     pub fn due(&self) -> usize {
-        self.queues.values().map(|it| it.due_size).sum()
+        self.queues.due()
     }
 
     /// The numbers of arrival of the oldest transfer that is due, and of the newest of all.
     pub fn arrivals(&self) -> (Option<u64>, u64) {
-        let oldest = self.queues.values().filter_map(|it| Some(it.due.first_key_value()?.0.since));
+        let oldest =
+            self.queues.iter().filter_map(|(_, it)| Some(it.due.first_key_value()?.0.since));
         (oldest.min(), self.last_arrival + 1)
     }
 
     /// Whether over `most` transfers are due, and over its part of those are this client's.
     pub fn is_over(&self, client: Client, most: usize) -> bool {
-        let is_over = |queue: &Queue| queue.due_size > self.shares().part(queue.merit, most);
+        let is_over = |queue: &Queue| queue.due_size > self.queues.shares().part(queue.merit, most);
         self.queued() > most && self.due() > most && self.queues.get(&client).is_some_and(is_over)
     }
 
@@ -358,31 +337,11 @@ impl Outbox {
         units(batch).filter(is_new).collect()
     }
 
-    /// Gives up the bundles that no later block will hold.
-    pub fn drop_lapsed(&mut self, history: &History) {
-        for kind in 0..2 {
-            while let Some(&(_, id)) = self.deadlines[kind].first()
-                && let entry = &self.entries[&id]
-                && history.is_past(Deadline::of(entry.records()))
-            {
-                let from = entry.transfer.from;
-                self.discard(id, Dropped::PastDeadline);
-                // A rival may have waited behind it, and later nonces now have a gap.
-                self.line_up_anew(&from);
-                self.wake_first_of(&from);
-            }
-        }
-    }
-
     /// Moves the clock on, for a final block.
     pub fn begin_final(&mut self) {
         self.clock += 1;
         self.penalty.on_final(self.clock);
-        self.queues.retain(|_, queue| {
-            queue.merit -= queue.merit.div_ceil(MERIT_BLOCKS);
-            queue.junk -= queue.junk.div_ceil(MERIT_BLOCKS);
-            queue.merit > 0 || queue.len() > 0
-        });
+        self.queues.fade();
     }
 
     /// Removes what a part of that block has settled.
@@ -423,10 +382,11 @@ impl Outbox {
             match winner {
                 Some(winner) if *winner == id => {
                     let Entry { client, rest, .. } = self.remove(&id);
-                    let queue = self.queues.entry(client).or_default();
-                    queue.merit += MERIT_BLOCKS * (1 + rest.len());
                     self.finals += 1 + rest.len();
-                    queue.moves_until = self.clock + STUCK_BLOCKS;
+                    self.queues.change(client, |queue| {
+                        queue.merit += MERIT_BLOCKS * (1 + rest.len());
+                        queue.moves_until = self.clock + STUCK_BLOCKS;
+                    });
                 }
                 Some(_) if nonce + 1 == next => self.discard(id, Dropped::Conflict),
                 // An earlier nonce may have gone to this very transfer, in a block that we skipped.
@@ -439,11 +399,6 @@ impl Outbox {
         {
             self.read_ahead(self.entries[&sender.by_nonce[0].1].client);
         }
-    }
-
-    fn discard(&mut self, id: TransferId, why: Dropped) {
-        self.remove(&id);
-        self.dropped.insert(id, why);
     }
 
     fn entry(&mut self, id: &TransferId) -> &mut Entry {
@@ -486,6 +441,7 @@ impl Outbox {
             risen: 0,
             is_behind_a_rival,
             first_arrival: self.last_arrival,
+            passed_at: 0,
             born: self.clock,
             since: self.clock,
             offered: None,
@@ -493,28 +449,5 @@ impl Outbox {
         self.size += entry.size();
         entry.deadlines().for_each(|(kind, at)| _ = self.deadlines[kind].insert((at, id)));
         true
-    }
-
-    fn remove(&mut self, id: &TransferId) -> Entry {
-        self.unlist(id);
-        let entry = *self.entries.remove(id).expect("the indexes agree");
-        let Entry { transfer, is_behind_a_rival, .. } = entry;
-        self.size -= entry.size();
-        entry.recipients().for_each(|to| _ = self.absent.remove(&(to, *id)));
-        entry.deadlines().for_each(|(kind, at)| _ = self.deadlines[kind].remove(&(at, *id)));
-        let sender = self.senders.get_mut(&transfer.from).expect("every entry has a sender");
-        let at = (sender.start_of(transfer.nonce)..).find(|at| sender.by_nonce[*at].1 == *id);
-        let at = at.expect("the indexes agree");
-        sender.by_nonce.remove(at);
-        sender.in_line -= usize::from(at < sender.in_line);
-        if sender.by_nonce.is_empty() {
-            self.senders.remove(&transfer.from);
-            self.passed.remove(&transfer.from);
-        } else if let Some(&(nonce, heir)) = sender.by_nonce.get(at)
-            && nonce == transfer.nonce
-        {
-            self.entry(&heir).is_behind_a_rival = is_behind_a_rival;
-        }
-        entry
     }
 }

@@ -18,6 +18,11 @@ pub(super) struct Shares {
 impl Shares {
     pub fn of(weights: impl Iterator<Item = usize>) -> Self {
         let (count, total) = weights.fold((0, 0), |(count, total), it| (count + 1, total + it));
+        Self::among(count, total)
+    }
+
+    /// Among so many queues, whose weights add up to `total`.
+    pub fn among(count: usize, total: usize) -> Self {
         Self { count: count.max(1), total: total.max(1) }
     }
 

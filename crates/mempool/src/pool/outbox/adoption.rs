@@ -53,9 +53,10 @@ impl Outbox {
 
     /// A peer's part of `room`, and what it has earned beside that.
     fn share_of(&self, origin: Origin, room: usize) -> usize {
-        let others = self.queues.iter().filter(|(client, queue)| {
-            matches!(client, Client::Peer(it) if *it != origin) && queue.len() > 0
-        });
+        let others = self
+            .queues
+            .of_peers()
+            .filter(|(client, queue)| **client != Client::Peer(origin) && queue.len() > 0);
         let unearned = others.map(|(_, it)| it.len().saturating_sub(earned(it)));
         let (peers, held) = unearned.fold((1, 0), |(n, held), it| (n + 1, held + it));
         // Peers that came early hold more than a share, until their transfers leave.

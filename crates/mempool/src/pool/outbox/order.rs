@@ -142,6 +142,21 @@ impl Sender {
         self.overdraft.is_none_or(|first| nonce <= first)
     }
 
+    /// The entry before this place, if that makes the `entry` here due.
+    fn followed_by<'a>(
+        &self,
+        at: usize,
+        entry: &Entry,
+        look_up: impl FnOnce(&TransferId) -> &'a Entry,
+    ) -> Option<&'a Entry> {
+        let (last, nonce) = (look_up(&self.by_nonce[at.checked_sub(1)?].1), entry.transfer.nonce);
+        let follows = last.client == entry.client
+            && nonce > last.transfer.nonce
+            && nonce - 1 <= last_nonce(last.records())
+            && self.is_within_funds(nonce);
+        (follows || entry.is_behind_a_rival).then_some(last)
+    }
+
     /// The highest nonce that is due although the one before it is not here.
     pub(super) fn reach(&self, clock: u64, daring: u64) -> Option<u64> {
         Some(self.next?.saturating_add(self.pace.at(clock) * daring / 256))
@@ -156,7 +171,7 @@ impl Outbox {
         most: usize,
         skip: impl Fn(&TransferId, &Transfer) -> bool,
     ) -> Vec<(Place, Identified)> {
-        let (shares, mut clocks, mut readers) = (self.shares(), Vec::new(), Vec::new());
+        let (shares, mut clocks, mut readers) = (self.queues.shares(), Vec::new(), Vec::new());
         let Cursor { queues, strays: had, defers, puts_last, share } = cursor;
         for (client, queue) in self.queues.iter().filter(|(_, it)| it.len() > 0) {
             let new = Progress { risen: self.last_arrival + 1, ..Progress::default() };
@@ -214,7 +229,7 @@ impl Outbox {
 
     /// Whether so much more is due than becomes final that a leader could not be sent its part within its turn.
     pub fn has_backlog(&self) -> bool {
-        let a_block = self.queues.values().map(|it| it.merit).sum::<usize>() / MERIT_BLOCKS.pow(2);
+        let a_block = self.queues.merit() / MERIT_BLOCKS.pow(2);
         self.due() > MAX_BATCH.max(BLOCKS_IN_FLIGHT * a_block)
     }
 
@@ -251,6 +266,20 @@ impl Outbox {
         }
     }
 
+    /// The same once entries have left before these places. It begins anew only if that has cut the line.
+    pub(super) fn line_up_across(&mut self, address: &Address, seams: &[usize]) {
+        let Some(sender) = self.senders.get(address) else { return };
+        let is_cut = |at: usize| {
+            let (nonce, id) = &sender.by_nonce[at];
+            let followed = sender.followed_by(at, &self.entries[id], |id| &self.entries[id]);
+            followed.is_none() && *nonce > sender.leap
+        };
+        match seams.iter().copied().take_while(|at| *at < sender.in_line).any(is_cut) {
+            true => self.line_up_anew(address),
+            false => self.line_up(address),
+        }
+    }
+
     /// The same, from its lowest nonce on.
     pub(super) fn line_up_anew(&mut self, address: &Address) {
         let Some(sender) = self.senders.get_mut(address) else { return };
@@ -272,18 +301,9 @@ impl Outbox {
         while let Some(sender) = self.senders.get_mut(address)
             && let Some(&(nonce, id)) = sender.by_nonce.get(sender.in_line)
         {
-            let last =
-                sender.in_line.checked_sub(1).map(|at| &self.entries[&sender.by_nonce[at].1]);
             let entry = &self.entries[&id];
-            let since = last
-                .filter(|last| {
-                    last.client == entry.client
-                        && nonce > last.transfer.nonce
-                        && nonce - 1 <= last_nonce(last.records())
-                        && sender.is_within_funds(nonce)
-                        || entry.is_behind_a_rival
-                })
-                .map(|last| last.rank.since);
+            let since = sender.followed_by(sender.in_line, entry, |id| &self.entries[id]);
+            let since = since.map(|last| last.rank.since);
             if since.is_none() {
                 if sender.reach(self.clock, self.daring).is_some_and(|reach| reach < nonce) {
                     return;
@@ -320,8 +340,7 @@ impl Outbox {
                 self.leaping.insert(address);
             }
         }
-        let merit: usize = self.queues.values().map(|it| it.merit).sum();
-        let goes_well = failed * FAILED_LEAPS * MERIT_BLOCKS.pow(2) <= merit;
+        let goes_well = failed * FAILED_LEAPS * MERIT_BLOCKS.pow(2) <= self.queues.merit();
         let daring = if goes_well { self.daring + 1 } else { self.daring * 3 / 4 };
         self.daring = daring.clamp(*DARING.start(), *DARING.end());
     }
@@ -382,26 +401,29 @@ impl Outbox {
         if let Stage::Parked(lack) = stage {
             if let Client::Peer(_) = client {
                 self.penalty.parked += size;
-                self.queues.entry(client).or_default().junk += MERIT_BLOCKS * size;
+                self.queues.change(client, |queue| queue.junk += MERIT_BLOCKS * size);
             }
             self.parked_size[lack as usize] += size;
             self.parked[lack as usize].insert((clock, rank.arrival), *id);
             return self.senders.entry(from).or_default().parked += 1;
         }
-        let queue = self.queues.entry(client).or_default();
         if stage == Stage::Early {
-            queue.early_size += size;
-            queue.early.insert(rank.by_arrival(), *id);
+            self.queues.change(client, |queue| {
+                queue.early_size += size;
+                queue.early.insert(rank.by_arrival(), *id);
+            });
             return self.senders.entry(from).or_default().doubt(from, clock, &mut self.doubted);
         }
-        queue.due_size += size;
-        queue.due.insert(rank, *id);
-        if is_stray {
+        let risen = is_stray.then(|| {
             self.last_arrival += 2;
-            queue.risen.insert(self.last_arrival, (rank, *id));
-            let time = self.last_arrival;
-            self.entry(id).risen = time;
-        }
+            self.entry(id).risen = self.last_arrival;
+            self.last_arrival
+        });
+        self.queues.change(client, |queue| {
+            queue.due_size += size;
+            queue.due.insert(rank, *id);
+            queue.risen.extend(risen.map(|time| (time, (rank, *id))));
+        });
     }
 
     /// Takes an entry out of its lists, and returns the stage at which it was.
@@ -421,17 +443,17 @@ impl Outbox {
             self.parked_size[lack as usize] -= size;
             self.parked[lack as usize].remove(&(since, rank.arrival));
             self.senders.entry(from).or_default().parked -= 1;
-        } else if stage != Stage::Unlisted
-            && let Some(queue) = self.queues.get_mut(&client)
-        {
-            if stage == Stage::Due {
+        } else if stage == Stage::Due {
+            self.queues.change(client, |queue| {
                 queue.due_size -= size;
                 queue.due.remove(&rank);
                 queue.risen.remove(&risen);
-            } else {
+            });
+        } else if stage == Stage::Early {
+            self.queues.change(client, |queue| {
                 queue.early_size -= size;
                 queue.early.remove(&rank.by_arrival());
-            }
+            });
         }
         stage
     }

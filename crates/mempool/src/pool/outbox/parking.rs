@@ -18,7 +18,7 @@ use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId};
 use super::{Client, Entry, Identified, Lack, Outbox, Rank, Stage, last_nonce, records};
 use crate::{
     Dropped,
-    params::{READ_AHEAD, STUCK_BLOCKS, WOKEN_A_TRANSFER},
+    params::{READ_AHEAD, RECHECK_BATCH, STUCK_BLOCKS, WOKEN_A_TRANSFER},
 };
 
 impl Outbox {
@@ -38,7 +38,8 @@ impl Outbox {
                 // Whether the next recipient has an account decides the cost.
                 let list = &self.senders[&from].by_nonce;
                 let next = list.iter().take_while(|it| fees.account > 0 && it.0 == list[0].0);
-                wanted.extend(next.flat_map(|(_, id)| self.entries[id].recipients()).chain([from]));
+                let recipients = next.flat_map(|(_, id)| self.entries[id].recipients());
+                wanted.extend(recipients.take(RECHECK_BATCH).chain([from]));
             }
         }
         while wanted.len() < limit
@@ -62,15 +63,16 @@ impl Outbox {
     /// Has the next few unknown senders in a queue read before their turn, since one like them had a gap.
     /// Each that has one too takes that further, so the search runs as far as such gaps do.
     pub(super) fn read_ahead(&mut self, client: Client) {
-        let Some(queue) = self.queues.get_mut(&client) else { return };
-        for (rank, id) in queue.due.range(queue.searched_to..).take(READ_AHEAD) {
-            queue.searched_to = Rank { arrival: rank.arrival + 1, ..*rank };
-            let from = self.entries[id].transfer.from;
-            let sender = self.senders.entry(from).or_default();
-            if sender.next.is_none() && !std::mem::replace(&mut sender.is_doubted, true) {
-                self.doubted.push_front((self.clock, from));
+        self.queues.change(client, |queue| {
+            for (rank, id) in queue.due.range(queue.searched_to..).take(READ_AHEAD) {
+                queue.searched_to = Rank { arrival: rank.arrival + 1, ..*rank };
+                let from = self.entries[id].transfer.from;
+                let sender = self.senders.entry(from).or_default();
+                if sender.next.is_none() && !std::mem::replace(&mut sender.is_doubted, true) {
+                    self.doubted.push_front((self.clock, from));
+                }
             }
-        }
+        });
     }
 
     /// Judges a sender's transfers by its account as it is now, of which no nonce is used. `exists`
@@ -91,7 +93,7 @@ impl Outbox {
         let (is_moving, mut overdraft) = (sender.pace.at(self.clock) > 0, None);
         let list = Vec::from_iter(sender.by_nonce.iter().copied());
         self.line_up_anew(address);
-        let Account { mut balance, nonce: mut next } = account;
+        let (Account { mut balance, nonce: mut next }, mut expired) = (account, Vec::new());
         for rivals in list.chunk_by(|a, b| a.0 == b.0) {
             let nonce = rivals[0].0;
             let unit = |id: &_| Vec::from_iter(self.entries[id].records().copied());
@@ -134,13 +136,14 @@ impl Outbox {
                 let entry = &self.entries[id];
                 match self.is_stuck(entry) {
                     true if entry.born + self.config.parked_blocks <= self.clock => {
-                        self.discard(*id, Dropped::Expired);
+                        expired.push(*id);
                     }
                     true => self.park(id, lack),
                     false => {}
                 }
             }
         }
+        self.discard_all(expired, Dropped::Expired);
         if let Some(sender) = self.senders.get_mut(address)
             && std::mem::replace(&mut sender.overdraft, overdraft) != overdraft
         {
@@ -172,7 +175,8 @@ impl Outbox {
         let mut changed = BTreeMap::<Address, usize>::new();
         if has_skipped {
             // The blocks that were skipped may have changed any account.
-            changed.extend(self.senders.keys().map(|address| (*address, self.config.per_sender)));
+            let parked = self.senders.iter().filter(|(_, it)| it.parked > 0);
+            changed.extend(parked.map(|(address, _)| (*address, self.config.per_sender)));
             self.senders.values_mut().for_each(|it| (it.is_read, it.is_doubted) = (false, true));
             self.doubted = self.senders.keys().map(|address| (self.clock, *address)).collect();
         }
@@ -200,12 +204,9 @@ impl Outbox {
                 .iter()
                 .for_each(|id| self.queue(id));
         }
-        for lack in [Lack::Funds, Lack::Nonce] {
-            while let Some((&(since, _), &id)) = self.parked[lack as usize].first_key_value()
-                && since + self.config.parked_blocks <= self.clock
-            {
-                self.discard(id, Dropped::Expired);
-            }
-        }
+        let is_old =
+            |((since, _), _): &(&(u64, u64), _)| since + self.config.parked_blocks <= self.clock;
+        let expired = self.parked.iter().flat_map(|list| list.iter().take_while(is_old));
+        self.discard_all(expired.map(|(_, id)| *id).collect(), Dropped::Expired);
     }
 }

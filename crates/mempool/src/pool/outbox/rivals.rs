@@ -4,9 +4,11 @@
 //! that no earlier one has. That ends as soon as an earlier one may have them. The payments to the sender
 //! are added up for that, or anyone could hold a correction back with dust.
 
+use std::cmp::Reverse;
+
 use kestrel_ledger::{Address, Transfer, TransferId};
 
-use super::{Identified, Outbox};
+use super::{Entry, Identified, Outbox, steps};
 
 /// For a sender: the most that it can have, and the least that a passed transfer would cost.
 pub(super) struct Passed {
@@ -15,16 +17,36 @@ pub(super) struct Passed {
 }
 
 impl Outbox {
+    /// Where an entry stands in its sender's list.
+    pub(super) fn place_of(&self, id: &TransferId) -> usize {
+        let among_rivals = |it: &Entry| (Reverse(it.passed_at), it.first_arrival);
+        let entry = &self.entries[id];
+        let Transfer { from, nonce, .. } = &entry.transfer;
+        let is_before = |(held, other): &(u64, TransferId)| {
+            held < nonce
+                || held == nonce
+                    && entry.is_behind_a_rival
+                    && among_rivals(&self.entries[other]) < among_rivals(entry)
+        };
+        let list = &self.senders[from].by_nonce;
+        let place = list.partition_point(is_before);
+        debug_assert_eq!(list[place].1, *id);
+        place
+    }
+
     /// Puts an entry before its rivals, which lack funds since they cost at least `needed`.
     pub(super) fn pass_rivals(&mut self, id: &TransferId, balance: u64, needed: u64) {
         let Transfer { from, nonce, .. } = self.entries[id].transfer;
         let passed = self.passed.entry(from).or_insert(Passed { balance, needed });
         passed.needed = passed.needed.min(needed);
+        let place = self.place_of(id);
         let sender = self.senders.entry(from).or_default();
         let at = sender.start_of(nonce);
         let first = sender.by_nonce[at].1;
-        sender.by_nonce.retain(|(_, held)| held != id);
-        sender.by_nonce.insert(at, (nonce, *id));
+        steps::take(place - at);
+        (at..place).rev().for_each(|before| sender.by_nonce.swap(before, before + 1));
+        self.last_arrival += 2;
+        self.entry(id).passed_at = self.last_arrival;
         self.entry(&first).is_behind_a_rival = true;
         self.entry(id).is_behind_a_rival = false;
     }
@@ -61,7 +83,9 @@ impl Outbox {
         list.sort_by_cached_key(|(nonce, id)| (*nonce, self.entries[id].first_arrival));
         for (at, (nonce, id)) in list.iter().enumerate() {
             let is_behind = at > 0 && list[at - 1].0 == *nonce;
-            self.entries.entry(*id).and_modify(|it| it.is_behind_a_rival = is_behind);
+            self.entries
+                .entry(*id)
+                .and_modify(|it| (it.is_behind_a_rival, it.passed_at) = (is_behind, 0));
         }
     }
 }

@@ -8,7 +8,7 @@
 //! beyond the sender's bound by as much again. Alone, it always fits: a sender has only one.
 
 use foldhash::HashMap;
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{Address, Transfer, TransferId};
 
 use super::{Client, History, Identified, Outbox, last_nonce, records};
 use crate::{
@@ -31,10 +31,10 @@ impl Outbox {
             matches!(client, Client::Api(_))
                 && history.next_nonce(&it.from) == Some(it.nonce)
                 && !accounts.refutes(records(unit))
-                && self.first_queued(&it.from).is_some_and(|first| it.nonce < first)
+                && self.has_only_later_queued(it)
         };
-        let is_sole_next = matches!(batch, [only] if is_awaited(only));
-        if !is_sole_next && !self.has_room(client, batch, accounts, history) {
+        let is_sole_next = || matches!(batch, [only] if is_awaited(only));
+        if !self.has_room(client, batch, accounts, history) && !is_sole_next() {
             return Err(Full::Pool);
         }
         let mut growth = HashMap::<Address, (usize, &[Identified])>::default();
@@ -48,7 +48,7 @@ impl Outbox {
             let sender = self.senders.get(&address);
             let (held, parked) = sender.map_or((0, 0), |it| (it.by_nonce.len(), it.parked));
             let excess = (held - parked + growth).saturating_sub(most);
-            if excess > 0 && !is_sole_next && (excess > most || !is_awaited(lowest)) {
+            if excess > 0 && !is_sole_next() && (excess > most || !is_awaited(lowest)) {
                 return Err(Full::Sender(address));
             }
             crowded.extend((held + growth > most).then_some(address));
@@ -128,26 +128,27 @@ impl Outbox {
         counts
     }
 
-    /// The lowest nonce of a sender that is being forwarded.
-    fn first_queued(&self, address: &Address) -> Option<u64> {
-        let mut held = self.senders.get(address)?.by_nonce.iter();
-        held.find(|(_, id)| !self.entries[id].is_parked()).map(|(nonce, _)| *nonce)
+    /// Whether transfers of its sender are being forwarded, and all of those have higher nonces.
+    fn has_only_later_queued(&self, it: &Transfer) -> bool {
+        self.senders.get(&it.from).is_some_and(|sender| {
+            let up_to = sender.end_of(it.nonce);
+            (up_to..sender.by_nonce.len()).contains(&sender.parked)
+                && sender.by_nonce.range(..up_to).all(|(_, id)| self.entries[id].is_parked())
+        })
     }
 
     /// Makes room to queue so many. The clients with the most early transfers lose their newest.
     pub(super) fn evict_early(&mut self, newcomers: usize) {
         while let excess @ 1.. = (self.queued() + newcomers).saturating_sub(self.config.capacity)
-            && let Some(queue) = self.queues.values().max_by_key(|it| it.early_size)
-            && !queue.early.is_empty()
+            && let Some(queue) = self.queues.with_most_early()
         {
             let mut freed = 0;
             let is_needed = |id: &&_| {
                 freed += self.entries[*id].size();
                 freed < excess + self.entries[*id].size()
             };
-            for id in Vec::from_iter(queue.early.values().rev().take_while(is_needed).copied()) {
-                self.discard(id, Dropped::Evicted);
-            }
+            let newest = queue.early.values().rev().take_while(is_needed);
+            self.discard_all(newest.copied().collect(), Dropped::Evicted);
         }
     }
 
@@ -158,15 +159,15 @@ impl Outbox {
             let held = &sender.by_nonce;
             let parked =
                 held.iter().rev().map(|(_, id)| *id).filter(|id| self.entries[id].is_parked());
-            for id in Vec::from_iter(parked.take(held.len().saturating_sub(self.config.per_sender)))
-            {
-                self.discard(id, Dropped::Evicted);
-            }
+            let excess = held.len().saturating_sub(self.config.per_sender).min(sender.parked);
+            self.discard_all(parked.take(excess).collect(), Dropped::Evicted);
         }
-        while self.size > self.config.capacity
-            && let Some(&id) = self.parked.iter().find_map(|it| it.values().next())
-        {
-            self.discard(id, Dropped::Evicted);
-        }
+        let mut size = self.size;
+        let is_needed = |id: &&TransferId| {
+            let left = size - self.entries[*id].size();
+            std::mem::replace(&mut size, left) > self.config.capacity
+        };
+        let oldest = self.parked.iter().flat_map(|it| it.values()).take_while(is_needed);
+        self.discard_all(oldest.copied().collect(), Dropped::Evicted);
     }
 }
