@@ -59,6 +59,7 @@ export class Verifier {
   }
 
   async sync(node: Http, signal: AbortSignal): Promise<void> {
+    this.#trust.takeAnnouncedHandover();
     for (const began = performance.now(); ; this.#checkTurn(began)) {
       const from = this.#trust.checkpoint.set.first_epoch;
       const path = `/v1/handovers?from_epoch=${from}`;
@@ -80,7 +81,10 @@ export class Verifier {
       // Behind a load balancer, the handovers may come from a node that has yet to see them.
       for (let [tries, deadline] = [0, performance.now() + POOL_MS]; ; tries++) {
         try {
-          return verify();
+          const verified = verify();
+          // A chain may have halted on a set's last block, to which no later one would then link.
+          if (!this.#stale) this.#trust.takeAnnouncedHandover();
+          return verified;
         } catch (error) {
           const isOver = tries >= POOL_TRIES || (tries > 0 && performance.now() > deadline);
           if (!(error instanceof UnknownSetError) || isOver) throw error;

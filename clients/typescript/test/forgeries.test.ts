@@ -85,6 +85,30 @@ test("a retired set cannot vouch for a later deposit", async () => {
   await assert.rejects(client.watch([customer], 9)[Symbol.asyncIterator]().next(), broken);
 });
 
+test("a client learns a change of the set from the block that has it", async () => {
+  // The change is in the epoch's last block, or in the one before. No node gives the handover.
+  for (const [height, acceptStale] of [
+    [3, false],
+    [3, true],
+    [2, true],
+  ] as const) {
+    const shown = forgeBlock(genesis, gift, { ...byFounders, height, changes: list([change]) });
+    const parent = decodeHeader(shown.header).digest;
+    const forged = forgeBlock(genesis, gift, { ...byFounders, height: 4, parent });
+    const fetch = async (to: unknown) => {
+      if (!`${to}`.includes("/blocks/")) return Response.json({ handovers: [] });
+      const block = `${to}`.includes("/blocks/4") ? forged : shown;
+      return `${to}`.includes("/raw") ? new Response(raw(block).slice()) : Response.json(block);
+    };
+    const client = new PollingClient({ url: "http://a", genesis, fetch, acceptStale });
+    const retired = { name: /VerificationError|UnknownSetError/ };
+    // A set's last block needs a link to the next set, unless the chain may have halted on it.
+    await (acceptStale ? client.block(height) : assert.rejects(client.block(height), retired));
+    await assert.rejects(client.block(4), retired);
+    assert.equal(client.checkpoint.set.first_epoch, Number(height === 3));
+  }
+});
+
 test("a set that retired a trusting period ago cannot vouch for its own block", async (t) => {
   const own = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
   const trust = new Trust(genesis);

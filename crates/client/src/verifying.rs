@@ -4,6 +4,7 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back, unless a handover shows that their signers had already retired.
 
+mod announced;
 mod leaves;
 mod many;
 mod polled;
@@ -16,13 +17,16 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Address, Block, Checkpoint, Digest, Genesis, Header, Poll, ProofError, ProvenBlock, Trust,
-    unix_ms,
+    Address, Block, Certified, Checkpoint, Digest, Genesis, Header, Poll, ProofError, ProvenBlock,
+    Trust, unix_ms,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::polled::{Drawn, Liveness};
+use self::{
+    announced::Signed,
+    polled::{Drawn, Liveness},
+};
 use crate::{
     AccountQuery, AccountsAnswer, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
     ancestors::Ancestors,
@@ -50,6 +54,8 @@ pub struct VerifyingClient {
     /// The latest timestamp that was verified, also by a clone.
     timestamp: Arc<Mutex<u64>>,
     ancestors: Arc<Mutex<Ancestors>>,
+    /// The highest header with changes that was verified, also by a clone.
+    announced: Arc<Mutex<Option<Certified>>>,
     /// The height and the digest of [the caller's own handover](Self::with_own_handover).
     own_handover: Option<(u64, Digest)>,
     liveness: Arc<Mutex<Liveness>>,
@@ -82,6 +88,7 @@ impl VerifyingClient {
             height,
             timestamp: Arc::default(),
             ancestors: Arc::default(),
+            announced: Arc::default(),
             own_handover: None,
             liveness: Arc::default(),
             accepts_stale: false,
@@ -297,8 +304,12 @@ impl VerifyingClient {
         let least = least.max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = AccountsAnswer::from(node.account(address, query).await?);
-        let verified =
-            self.verify(node, |trust| accounts_by_own_set(trust, &[*address], &answer)).await?[0];
+        let signed = answer.proof.as_ref().and_then(Signed::of_state);
+        let check = |trust: &Trust| accounts_by_own_set(trust, &[*address], &answer);
+        let verified = match query.stale {
+            true => self.verify_in_a_halt(node, signed, check).await?[0],
+            false => self.verify(node, signed, check).await?[0],
+        };
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
@@ -407,7 +418,8 @@ impl VerifyingClient {
         height: u64,
         proven: ProvenBlock,
     ) -> Result<Block, Error> {
-        self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
+        let signed = Signed::of_block(&proven.proof);
+        self.verify(node, signed, |trust| verify_proven(trust, height, &proven)).await?;
         self.note(height, proven.block.header().timestamp)?;
         self.start_ancestors_at(proven.block.header());
         self.liveness.lock().note_block(&proven.block);
@@ -415,17 +427,39 @@ impl VerifyingClient {
     }
 
     /// Runs a check of what `node` said, after learning the newer validator sets from it if need be.
+    /// If it is a set's last block, that set has retired from then on.
     async fn verify<T>(
         &mut self,
         node: &Client,
+        signed: Option<Signed<'_>>,
         check: impl Fn(&Trust) -> Result<T, VerifyError>,
     ) -> Result<T, Error> {
+        let verified = self.verify_in_a_halt(node, signed, check).await?;
+        if !self.accepts_stale {
+            self.take_announced_handover();
+        }
+        Ok(verified)
+    }
+
+    /// The same for a chain that may have halted on a set's last block, to which no later one would then link.
+    /// That block stands until anything else is shown for its height, or for a later one.
+    async fn verify_in_a_halt<T>(
+        &mut self,
+        node: &Client,
+        signed: Option<Signed<'_>>,
+        check: impl Fn(&Trust) -> Result<T, VerifyError>,
+    ) -> Result<T, Error> {
+        let check = |client: &mut Self| {
+            signed.map_or(Ok(()), |it| client.hold_to_announcement(it))?;
+            let verified = check(&client.trust)?;
+            signed.iter().for_each(|it| client.note_changes(*it));
+            Ok::<_, VerifyError>(verified)
+        };
         self.share_trust();
-        let (mut verdict, mut repeats) =
-            (check(&self.trust).map_err(Error::Verify), node.repeats());
+        let (mut verdict, mut repeats) = (check(self).map_err(Error::Verify), node.repeats());
         // Behind a load balancer, the handovers may come from a node that has yet to see them.
         while let Err(Error::Verify(VerifyError::Finality(ProofError::UnknownSet))) = verdict {
-            verdict = self.sets_from(node).await.and_then(|()| Ok(check(&self.trust)?));
+            verdict = self.sets_from(node).await.and_then(|()| Ok(check(self)?));
             if repeats.next().is_none() {
                 break;
             }
@@ -470,6 +504,7 @@ impl VerifyingClient {
 
     async fn sets_from(&mut self, node: &Client) -> Result<(), Error> {
         let turn = self.nodes.turn(node);
+        self.take_announced_handover();
         loop {
             let asked = self.trust.latest().first_epoch();
             let handovers = insist(|| node.handovers(asked)).await?;

@@ -47,6 +47,8 @@ class Trust:
             # Newest first.
             self._terms = [Term(members, set_digest(members), since)]
         self._accepted_ms: int | None = None
+        # The highest header with changes that the newest set has signed. It signs no later epoch.
+        self._announced: Finality | None = None
 
     def accept_expired(self) -> None:
         """Believes every set for a period from now, however old it is."""
@@ -108,12 +110,31 @@ class Trust:
         check(header.height >= self.first_height, "a handover is older than the newest set")
         check((header.height + 1) % self.epoch_blocks == 0, "a handover is mid-epoch")
         check(header.changes, "a handover has no changes")
-        self.verify_final(handover)
+        self._certify(handover)
         members = next_set(last.members, header.changes, header.epoch + 1)
         self._terms.insert(0, Term(members, set_digest(members), last.in_office_ms))
+        self._announced = None
+
+    def take_announced_handover(self) -> None:
+        """Moves on to the next set, if the newest one's last block has been verified."""
+        if self._announced and (self._announced.headers[0].height + 1) % self.epoch_blocks == 0:
+            self.advance(self._announced)
 
     def verify_final(self, proof: Finality) -> Header:
         """The proof's first header, on the word of the set of its height, retired or not."""
+        last = proof.headers[-1]
+        # The newest set signs nothing in place of the changes that it has announced, or after them.
+        known = self._announced.headers[0] if self._announced else None
+        if known and last.height >= known.height and last.digest != known.digest:
+            self.take_announced_handover()
+        if known and self._announced and last.height // self.epoch_blocks > known.epoch:
+            raise UnknownSetError("the validator set has changed, and its successor is unknown")
+        self._certify(proof)
+        if last.changes and last.height >= max(known.height if known else 0, self.first_height):
+            self._announced = Finality([last], proof.certificate)
+        return proof.headers[0]
+
+    def _certify(self, proof: Finality) -> None:
         self.check_age()
         for parent, child in zip(proof.headers, proof.headers[1:]):
             follows = (child.parent, child.height) == (parent.digest, parent.height + 1)
@@ -137,7 +158,6 @@ class Trust:
         if term is self._terms[0]:
             dated = min(header.timestamp, now_ms() + MAX_AHEAD_MS)
             term.in_office_ms = max(term.in_office_ms, dated)
-        return proof.headers[0]
 
 
 @lru_cache(maxsize=4096)

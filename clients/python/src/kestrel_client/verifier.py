@@ -61,8 +61,15 @@ class Verifier:
         # Set when the poll that calls are sharing is over.
         self._polling: asyncio.Event | None = None
 
+    def _turn_to_newest_set(self) -> None:
+        if self._set != self.trust.first_height:
+            self._set = self._floor = self.trust.first_height
+            self._start, self._tops, self._page, self._blocks = None, {}, {}, {}
+
     async def sync(self, node: Node) -> None:
         """Takes all the changes of the validator set that a node has."""
+        self.trust.take_announced_handover()
+        self._turn_to_newest_set()
         while True:
             epoch = self.trust.newest["first_epoch"]
             handovers = (await node.json(f"/v1/handovers?from_epoch={epoch}"))["handovers"]
@@ -73,8 +80,7 @@ class Verifier:
                 # Another call may have taken it meanwhile.
                 if handover.headers[0].height >= self.trust.first_height:
                     self.trust.advance(handover)
-                    self._set = self._floor = self.trust.first_height
-                    self._start, self._tops, self._page, self._blocks = None, {}, {}, {}
+                    self._turn_to_newest_set()
             check(self.trust.newest["first_epoch"] > epoch, "the handovers lead nowhere")
 
     async def _final(self, node: Node, proof: Finality) -> Header:
@@ -88,9 +94,14 @@ class Verifier:
                 except UnknownSetError:
                     await self.sync(node)
             header = self.trust.verify_final(proof)
+            # A chain may have halted on a set's last block, to which no later one would then link.
+            if not self.accepts_stale:
+                self.trust.take_announced_handover()
         except VerificationError:
+            self._turn_to_newest_set()
             await self._check_chain(node)
             raise
+        self._turn_to_newest_set()
         if header.height >= self._set:
             self._floor = max(self._floor, header.height)
             named = header.height, header.digest

@@ -311,6 +311,41 @@ fn a_watch_takes_no_deposit_from_a_set_that_it_has_seen_retire() {
     shell.fails(&watch, "cannot get block 3: the node's answer does not verify");
 }
 
+/// No node gives the handover. The founders sign on as if there had been none.
+#[test]
+fn a_client_learns_a_change_of_the_set_from_the_block_that_has_it() {
+    // The change is in the epoch's last block, or in the one before.
+    for (announced, is_stale) in [(2, false), (2, true), (1, false)] {
+        let mut chain = Committee::new(4, 3, EMPTY);
+        (1..announced).for_each(|_| drop(chain.step()));
+        let (mut retired, change) = (chain.clone(), chain.change(Action::Add(candidate(4))));
+        let shown = chain.extend(EMPTY, Vec::new(), vec![change]);
+        let forged = (announced..=3).map(|_| retired.step()).last().unwrap();
+        let proven = |Tip { block, certificate, .. }| {
+            let proof = FinalProof { headers: vec![block.header().clone()], certificate };
+            ProvenBlock { proof, block: Block::clone(&block) }.to_bytes()
+        };
+        let (shown, forged) = (proven(shown), proven(forged));
+        let (_shell, node) = node_of(&Committee::new(4, 3, EMPTY), move |path| match path {
+            _ if path.starts_with("/v1/handovers") => Some(r#"{"handovers": []}"#.into()),
+            _ if path.starts_with("/v1/blocks/3/") => Some(forged.clone()),
+            _ => path.starts_with("/v1/blocks/").then(|| shown.clone()),
+        });
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let node = kestrel_client::Client::new(&node.url).unwrap();
+            let client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+            let client = client.with_retry_timeout(Duration::ZERO);
+            let mut client = if is_stale { client.accept_stale() } else { client };
+            // A set's last block needs a link to the next set, unless the chain may have halted on it.
+            let is_given = client.block(announced).await.is_ok();
+            assert_eq!(is_given, is_stale || announced == 1);
+            assert!(client.clone().block(3).await.is_err(), "it believed retired keys");
+            assert!(client.block(3).await.is_err());
+            assert_eq!(client.trust().latest(), chain.set());
+        });
+    }
+}
+
 #[test]
 fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
     let mut chain = Committee::new(4, 8, EMPTY);

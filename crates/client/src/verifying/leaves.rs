@@ -97,7 +97,9 @@ impl VerifyingClient {
         node: &Client,
         proof: &AccountProof,
     ) -> Result<(Header, Fragment), Error> {
-        let (header, state) = self.verify(node, |trust| state_by_own_set(trust, proof)).await?;
+        let (header, state) = self
+            .verify(node, super::Signed::of_state(proof), |trust| state_by_own_set(trust, proof))
+            .await?;
         self.take_header(node, proof).await.map(|()| (header, state))
     }
 

@@ -111,8 +111,10 @@ impl VerifyingClient {
         let query =
             AccountsQuery { addresses: addresses.into(), height: Some(height), proof: true };
         let answer = node.accounts(&query).await?;
-        let verified =
-            self.verify(node, |trust| accounts_by_own_set(trust, addresses, &answer)).await?;
+        let signed = answer.proof.as_ref().and_then(super::Signed::of_state);
+        let verified = self
+            .verify(node, signed, |trust| accounts_by_own_set(trust, addresses, &answer))
+            .await?;
         if answer.height != height {
             return Err(VerifyError::OtherBlock.into());
         }

@@ -1,0 +1,63 @@
+"""A node that holds the keys of a set that has retired, and gives no handover."""
+
+import time
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+from py_arkworks_bls12381 import G1Point, G2Point, Scalar
+
+from kestrel_client import Client, VerificationError
+from kestrel_client.trust import VOTE_DST, Trust
+from kestrel_client.validators import set_digest
+from kestrel_client.wire import digest, frame
+
+SECRETS = [Scalar(it) for it in range(1, 5)]
+# It makes one key the only governor.
+CHANGE = bytes(40) + b"\4\1\0\1" + bytes(32) + b"\0\0"
+
+
+def checkpoint_of(genesis):
+    """The chain's first set, with vote keys whose secrets are known here."""
+    checkpoint = Trust(genesis).checkpoint_at()
+    for member, secret in zip(checkpoint["set"]["validators"], SECRETS, strict=True):
+        member["vote_key"] = bytes((G2Point() * secret).to_compressed_bytes()).hex()
+    return checkpoint
+
+
+def forged(genesis, height, changes):
+    """An empty block that this set has signed, as `/v1/blocks/H/raw?proof=true` gives it."""
+    epoch = height // genesis["epoch_blocks"]
+    header = height.to_bytes(8) + bytes(32) + (time.time_ns() // 10**6).to_bytes(8) + bytes(32)
+    header += digest(b"kestrel/body/v1", b"") + set_digest(checkpoint_of(genesis)["set"])
+    header += epoch.to_bytes(8) + bytes(148) + len(changes).to_bytes(2) + b"".join(changes)
+    proposal = bytes([epoch, 1, 0]) + digest(b"kestrel/header/v1", header) + bytes(68)
+    namespace = b"kestrel/consensus/v1" + bytes.fromhex(genesis["chain_id"]) + b"_FINALIZE"
+    point = G1Point.hash_to_curve(frame(namespace, proposal), VOTE_DST)
+    votes = bytes(sum((point * it for it in SECRETS), G1Point.identity()).to_compressed_bytes())
+    return b"\0\1" + header + proposal + (4).to_bytes(8) + b"\x0f" + votes + header + b"\0\0"
+
+
+# The change is in the epoch's last block, or in the one before.
+@pytest.mark.parametrize(("height", "is_stale"), [(3, False), (3, True), (2, True)])
+async def test_a_change_of_the_set_is_learnt_from_the_block_that_has_it(network, height, is_stale):
+    genesis = network.genesis
+    blocks = {height: forged(genesis, height, [CHANGE]), 4: forged(genesis, 4, [])}
+
+    async def handle(request):
+        if "/blocks/" in request.path:
+            return web.Response(body=blocks[int(request.path.split("/")[3])])
+        return web.json_response({"handovers": [], "chain_id": genesis["chain_id"]})
+
+    app = web.Application()
+    app.router.add_get("/{path:.*}", handle)
+    async with Server(app, host="127.0.0.1") as server:
+        url, checkpoint = str(server.make_url("")), checkpoint_of(genesis)
+        async with Client(url, genesis, checkpoint, accept_stale=is_stale, timeout_s=5) as client:
+            # A set's last block needs a link to the next set, unless the chain may have halted.
+            if is_stale:
+                await client.block(height)
+            for refused in [4] if is_stale else [height, 4]:
+                with pytest.raises(VerificationError):
+                    await client.block(refused)
+            assert client.checkpoint["set"]["first_epoch"] == (height == 3)
