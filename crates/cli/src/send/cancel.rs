@@ -11,11 +11,11 @@ use serde_json::Value;
 
 use super::{
     files,
-    folder::{Entry, Label},
+    folder::{Entry, Folder, Label, ticket},
     keeper::{Keeper, warn},
     payer::Payer,
     payroll, proposal,
-    verdict::{Never, describe},
+    verdict::{Never, OtherRows, describe},
 };
 use crate::{params::RETRY_TIMEOUT, remote::Remote, signer};
 
@@ -74,8 +74,10 @@ impl Cancel {
         let (key, key_file) = (key.context("give --key")?, self.key.as_deref());
         let mut payer = Payer::take_turn(key, key_file, self.record.clone(), client)?;
         payer.folder.take_in_record(&payer.key.address())?;
-        let named = payer.folder.find(&self.name, &[])?;
-        let is_file = file.is_file() && named.as_ref().is_none_or(|it| it.label.file.is_some());
+        let (is_file, named) = match payer.folder.at_path(file)? {
+            Some(saved) => (false, Some(saved)),
+            None => meant(&payer.folder, &self.name)?,
+        };
         if is_file && files::read::<Value>(file)?.is_some_and(|it| it.get("parts").is_some()) {
             let mut target = proposal::read(file)?;
             ensure!(
@@ -86,7 +88,7 @@ impl Cancel {
             let mut run = target.seal()?;
             name_others(&mut payer, &run).await?;
             payer.client.cancel(&*payer.key, &mut run, &mut Unsaved).await.context(OPEN)?;
-            return conclude(&run, false);
+            return conclude(&run, &Label::default());
         }
         let Entry { mut label, mut payment } =
             match is_file.then(|| files::load(file)).transpose()?.flatten() {
@@ -115,8 +117,26 @@ impl Cancel {
         let mut keeper = Keeper::of(&payer.folder, &payer.genesis, &mut label);
         payer.client.cancel(&*payer.key, &mut payment, &mut keeper).await.context(OPEN)?;
         warn(payer.folder.note_ending(&label, &payment));
-        conclude(&payment, label.is_payroll)
+        conclude(&payment, &label)
     }
+}
+
+/// Whether `name` means the file with that path, and otherwise the folder's payment with that name.
+/// It fails if it could mean several, since the one that is left would still be paid.
+fn meant(folder: &Folder, name: &str) -> Result<(bool, Option<Entry>)> {
+    let (file, mut named) = (Path::new(name), folder.all_named(name)?);
+    if file.is_file() && named.iter().all(|it| it.label.file.is_some()) {
+        return Ok((true, None));
+    }
+    let in_file = files::load(file).ok().flatten();
+    if in_file.as_ref().is_some_and(|run| named.iter().any(|it| ticket(&it.payment) == ticket(run)))
+    {
+        return Ok((true, None));
+    }
+    let saved = named.iter().map(|it| (folder.path_of(&it.label), &it.payment));
+    let all = Vec::from_iter(saved.chain(in_file.iter().map(|it| (Path::new(".").join(file), it))));
+    ensure!(all.len() < 2, OtherRows::ambiguous(name, &all));
+    Ok((false, named.pop()))
 }
 
 /// Says what else a cancel of `target` ends or wakes.
@@ -156,9 +176,9 @@ async fn next_nonce(client: &mut VerifyingClient, run: &Run) -> Result<u64> {
         .nonce)
 }
 
-fn conclude(run: &Run, is_payroll: bool) -> Result<()> {
-    if is_payroll {
-        payroll::print(1.., run, true)?;
+fn conclude(run: &Run, label: &Label) -> Result<()> {
+    if label.is_payroll {
+        payroll::print(label.lines(), run, true)?;
     }
     match run.outcome().context(OPEN)? {
         outcome if outcome.paid => {
@@ -167,7 +187,7 @@ fn conclude(run: &Run, is_payroll: bool) -> Result<()> {
         _ if run.rows().any(|it| it.is_paid()) => {
             bail!("too late for a part: it is {}", Never::of(run))
         }
-        _ if is_payroll => eprintln!("{}", Never::of(run)),
+        _ if label.is_payroll => eprintln!("{}", Never::of(run)),
         _ => say!("{}", Never::of(run)),
     }
     Ok(())

@@ -55,6 +55,7 @@ pub fn replace(path: &Path, contents: &impl Serialize) -> Result<()> {
 
 /// Makes a folder if there is none. Its name is synced either way, since its maker may have been killed.
 pub fn make_folder(path: &Path) -> Result<()> {
+    refresh_name(path);
     match fs::create_dir(path) {
         Err(error) if !path.is_dir() => {
             Err(error).context(format!("cannot make {}", path.display()))
@@ -69,8 +70,25 @@ pub fn written_ms(path: &Path) -> Option<u64> {
     since.as_millis().try_into().ok()
 }
 
+/// Has the next lookup of `path` see what other machines have written. NFS remembers for up to a minute that a name
+/// did not exist, or which file it was, unless its folder is opened. It may have missed that folder too.
+pub fn refresh_name(path: &Path) {
+    let Some(folder) = path.parent() else { return };
+    let open = || File::open(Path::new(".").join(folder));
+    if open().is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+        refresh_name(folder);
+        _ = open();
+    }
+}
+
+pub fn exists(path: &Path) -> Result<bool> {
+    refresh_name(path);
+    fs::exists(path).with_context(|| format!("cannot open {}", path.display()))
+}
+
 /// The JSON in a file, if there is such a file.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    refresh_name(path);
     let mut file = match File::open(path) {
         // A link to nowhere is not a free name, and the file that it meant may hold a payment.
         Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => {

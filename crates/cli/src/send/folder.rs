@@ -1,15 +1,16 @@
 //! A key's folder of payments. Each payment, or payroll, is one file under its name.
 //!
-//! The files are spread over 256 folders by a hash of the name, and nothing ever lists them. So a command
+//! The files are spread over 256 folders by a hash of the name, and only a cancel lists them. So `send`
 //! reads and writes the same few files among a million payments as among ten.
 
 mod deadlines;
 mod index;
 mod lock;
+mod newness;
 mod record;
 
 use std::{
-    fs::{self, File},
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -30,11 +31,14 @@ impl Place {
     /// Any text can be a name, so only the hash tells places apart. The rest is for people.
     fn of(name: &str, more: &[u8]) -> Self {
         let hash = hex::encode(&Sha256::digest([name.as_bytes(), b"\0", more].concat())[..16]);
-        let plain =
-            |it: char| if it.is_ascii_alphanumeric() || ".-".contains(it) { it } else { '_' };
-        let shown = String::from_iter(name.chars().take(64).map(plain));
-        Self(format!("{}/{shown}.{hash}.json", &hash[..2]))
+        Self(format!("{}/{}.{hash}.json", &hash[..2], shown(name)))
     }
+}
+
+/// What a file's name has of a payment's.
+fn shown(name: &str) -> String {
+    let plain = |it: char| if it.is_ascii_alphanumeric() || ".-".contains(it) { it } else { '_' };
+    name.chars().take(64).map(plain).collect()
 }
 
 /// All that is kept of a payment beside its transfers.
@@ -57,8 +61,24 @@ pub struct Label {
     /// Whether it was made with `--all`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_all: bool,
+    /// A payroll's lines in its CSV file, as the first and the last of each stretch. `d595354a` saved none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<(u64, u64)>,
     #[serde(skip)]
     pub place: Place,
+}
+
+impl Label {
+    pub fn with_lines(self, lines: &[u64]) -> Self {
+        let stretches = lines.chunk_by(|line, next| line + 1 == *next);
+        Self { lines: stretches.map(|it| (it[0], it[it.len() - 1])).collect(), ..self }
+    }
+
+    /// Each row's line as text, which is empty where that is not known.
+    pub fn lines(&self) -> impl Iterator<Item = String> {
+        let known = self.lines.iter().flat_map(|&(first, last)| first..=last);
+        known.map(|it| it.to_string()).chain(std::iter::repeat(String::new()))
+    }
 }
 
 fn if_text<S: Serializer>(path: &Option<PathBuf>, out: S) -> Result<S::Ok, S::Error> {
@@ -90,8 +110,7 @@ pub struct Folder {
     genesis: Genesis,
     /// The chain's time, as far as this command has seen it.
     pub chain_ms: Box<dyn Fn() -> u64 + Send + Sync>,
-    /// The kernel unlocks them when the process ends.
-    _locks: Vec<File>,
+    turn: lock::Turn,
 }
 
 impl Folder {
@@ -110,9 +129,10 @@ impl Folder {
                 (files::resolve(stem.with_added_extension("last-payment"))?, stem)
             }
         };
-        let _locks = lock::take_turn(key_file.as_deref(), &record.with_added_extension("lock"))?;
         let path = files::resolve(stem.with_added_extension("payments"))?;
-        Ok(Self { path, record, genesis: genesis.clone(), chain_ms: Box::new(|| 0), _locks })
+        let turn =
+            lock::Turn::take(key_file.as_deref(), &record.with_added_extension("lock"), &path)?;
+        Ok(Self { path, record, genesis: genesis.clone(), chain_ms: Box::new(|| 0), turn })
     }
 
     pub fn read(&self, place: &Place) -> Result<Option<Entry>> {
@@ -129,6 +149,44 @@ impl Folder {
         }
         let at = |rows: &[Part]| self.read(&Place::of(name, &hash_of(rows)));
         Ok(at(rows)?.or(at(&without_terms(rows))?).or(first))
+    }
+
+    /// Every payment with this name. Files of `--once` in different folders can share one.
+    pub fn all_named(&self, name: &str) -> Result<Vec<Entry>> {
+        let (start, mut all) = (format!("{}.", shown(name)), Vec::new());
+        for part in (0..=u8::MAX).map(|it| format!("{it:02x}")) {
+            let part_path = self.path.join(&part);
+            if !files::exists(&part_path)? {
+                continue;
+            }
+            for file in fs::read_dir(&part_path)? {
+                let file = file?.file_name();
+                let Some(file) =
+                    file.to_str().filter(|it| it.starts_with(&start) && it.ends_with(".json"))
+                else {
+                    continue;
+                };
+                all.extend(
+                    self.read(&Place(format!("{part}/{file}")))?.filter(|it| it.label.name == name),
+                );
+            }
+        }
+        Ok(all)
+    }
+
+    /// A payment's own file in this folder.
+    pub fn path_of(&self, label: &Label) -> PathBuf {
+        self.path.join(&label.place.0)
+    }
+
+    /// The payment whose own file in this folder that is, if it is one.
+    pub fn at_path(&self, file: &Path) -> Result<Option<Entry>> {
+        let (Ok(file), Ok(folder)) = (file.canonicalize(), self.path.canonicalize()) else {
+            return Ok(None);
+        };
+        let place =
+            file.strip_prefix(folder).ok().and_then(Path::to_str).filter(|it| it.contains('/'));
+        place.map_or(Ok(None), |it| self.read(&Place(it.into())))
     }
 
     /// A payment with these rows whose name may mean the same file as the path `typed`, since one of the two
@@ -169,7 +227,8 @@ impl Folder {
 
     /// Saves a payment durably. A new one is listed first, so that no equal command can miss it.
     pub fn save(&self, label: &Label, run: &Run) -> Result<()> {
-        if !fs::exists(self.path.join(&label.place.0))? {
+        if !files::exists(&self.path.join(&label.place.0))? {
+            self.note_first_payment(run)?;
             self.list(label, run)?;
         }
         if !is_paid(run) {
@@ -223,7 +282,7 @@ impl Folder {
     fn write(&self, name: &str, contents: &impl Serialize) -> Result<()> {
         let path = self.path.join(name);
         let write = || {
-            files::make_folder(&self.path)?;
+            self.turn.ensure_may_write()?;
             path.parent().filter(|it| *it != self.path).map_or(Ok(()), files::make_folder)?;
             files::replace(&path, contents)
         };

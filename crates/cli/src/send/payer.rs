@@ -113,6 +113,10 @@ impl Payer {
         let mut payment = self.client.prepare_run(&*self.key, rows, until).await?;
         let next = payment.first.transfer.nonce;
         ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
+        // A file of `--once` remembers its payment by itself.
+        if label.is_named && label.file.is_none() && self.folder.may_lack_names(next)? {
+            return Err(verdict::Repeat::of_lost_folder(&self.folder.path).into());
+        }
         if let Some(before) = self.originals.as_ref().filter(|it| it.nonces.end() + 1 == next) {
             payment.no_successor_from = Some(*before.nonces.start());
         }

@@ -62,7 +62,11 @@ fn with_terms(part: Part, cells: &Cells<'_>, splits: &mut Splits) -> Result<Part
 
 /// A row is `paid` in a verified block, proven `never` to be, or else `open`: it may be paid, and the same command
 /// goes on with it.
-pub fn print(lines: impl IntoIterator<Item = u64>, saved: &Run, is_confirmed: bool) -> Result<()> {
+pub fn print(
+    lines: impl IntoIterator<Item: ToString>,
+    saved: &Run,
+    is_confirmed: bool,
+) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
     let (width, keeps_loss) = (
         6 + usize::from(saved.parts().any(|it| it.reference.is_some())),

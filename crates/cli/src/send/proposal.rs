@@ -15,7 +15,7 @@ use kestrel_node::home::read_json;
 
 use super::{
     files,
-    verdict::{NOTHING_NEW, Never},
+    verdict::{NOTHING_NEW, Never, Repeat},
 };
 use crate::{params::RETRY_TIMEOUT, remote::Remote, signer, utc::utc};
 
@@ -46,7 +46,7 @@ pub fn read(path: &Path) -> Result<Proposal> {
     proposal.bundle().with_context(|| format!("cannot take {}", path.display())).map(|_| proposal)
 }
 
-/// `send --out`. A second try finds its file, and leaves it as it is.
+/// `send --out`. A second try finds its file, and leaves it as it is. One whose nonce is used may be last month's.
 pub async fn write(
     out: &Path,
     (policy, key): (Option<&Path>, Option<Box<dyn kestrel_client::Signer>>),
@@ -79,6 +79,8 @@ pub async fn write(
         "{} holds another payment: give --out a new file",
         out.display()
     );
+    // With `--nonce` the command names this very payment, and otherwise the next.
+    ensure!(nonce.is_some() || saved.nonce >= next, Repeat::of_proposal(out));
     files::sync_name(&files::resolve(out.into())?)?;
     show(&saved)
 }

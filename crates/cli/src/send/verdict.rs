@@ -1,7 +1,7 @@
 //! All that a failed `kestrel send` says of payments. It follows from what is saved, and not from the
 //! step that failed: each payment is paid, will never be, or is open, and is this command's or another's.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kestrel_client::{Error, Part, Run, RunError, Settlement};
 
@@ -106,6 +106,22 @@ impl OtherRows {
         Self(format!("{NOTHING_NEW}: the time of {name} ran out before this machine could sign it"))
     }
 
+    /// Of a name that all these payments have, each with a file that means only that one.
+    pub fn ambiguous(name: &str, all: &[(PathBuf, &Run)]) -> Self {
+        let line = |(file, payment): &(PathBuf, &Run)| {
+            let fate = match payment.outcome() {
+                Some(outcome) if outcome.paid => "is saved as paid",
+                Some(_) if payment.is_signed_for_good() => "has ended",
+                _ => "may be open",
+            };
+            format!("\n  {}: {}, which {fate}", file.display(), describe(payment))
+        };
+        let lines = String::from_iter(all.iter().map(line));
+        Self(format!(
+            "nothing was cancelled: several payments have the name {name}, so give the file of one:{lines}"
+        ))
+    }
+
     pub fn of(name: &str, payment: &Run) -> Self {
         Self(format!(
             "{NOTHING_NEW}: {name} holds another payment, or other rows: {}. That cannot be called off, so \
@@ -139,6 +155,22 @@ impl Repeat {
         Self(format!(
             "the name {name} was used for {what}, with {file}. If this is that payment, run it with that \
              file, or add --name {name}. If it is another, give it a new --name"
+        ))
+    }
+
+    pub fn of_lost_folder(folder: &Path) -> Self {
+        Self(format!(
+            "this key has paid from elsewhere than {}, so this name may be paid already. Bring its folder of \
+             payments here, or see --record. If no other folder has this key's names, add --new-folder once",
+            folder.display()
+        ))
+    }
+
+    pub fn of_proposal(file: &Path) -> Self {
+        Self(format!(
+            "{} is already there, and its nonce is used. `kestrel submit` of it tells whether it was paid. \
+             To pay again, give --out a new file",
+            file.display()
         ))
     }
 

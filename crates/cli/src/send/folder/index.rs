@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, Folder, Label, Place, files, hash_of, is_paid, rows_of, without_terms};
 use crate::params::{EQUAL_PAYMENT_MS, LISTED_ID_MS};
 
+/// Where the lists are. A folder without it has never saved a payment.
+pub const FOLDER: &str = "index";
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Kind {
@@ -120,5 +123,5 @@ fn key_of(rows: &[Part], is_payroll: bool) -> (Kind, [u8; 32]) {
 }
 
 fn list_of(key: &[u8; 32]) -> String {
-    format!("index/{:02x}.json", key[0])
+    format!("{FOLDER}/{:02x}.json", key[0])
 }

@@ -2,19 +2,48 @@
 
 use std::{
     fs::{File, TryLockError},
-    io::{self, ErrorKind},
+    io,
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustix::io::Errno;
 
-/// Locks the key's file, and then that of its folder of payments.
-pub fn take_turn(key: Option<&Path>, of_folder: &Path) -> Result<Vec<File>> {
-    let cannot_lock = |path: &Path| format!("cannot lock {}", path.display());
-    let first = key.map(|it| lock_key(it).with_context(|| cannot_lock(it))).transpose()?;
-    let second = lock_folder(of_folder).with_context(|| cannot_lock(of_folder))?;
-    Ok(first.flatten().into_iter().chain(second).collect())
+use super::files;
+
+/// The lock within a folder of payments. Whoever can use the folder finds it, by any path, mount or key file.
+const FILE: &str = "lock";
+
+/// A command's right to use a folder of payments. The kernel ends it with the process.
+pub struct Turn {
+    _locks: Vec<File>,
+    /// Why the folder's own lock cannot be made. Saved payments can then be read, and nothing can be written.
+    refusal: Option<anyhow::Error>,
+}
+
+impl Turn {
+    /// Locks the key's file, the file `beside` the folder, which is all that `d595354a` takes, and the folder.
+    pub fn take(key: Option<&Path>, beside: &Path, folder: &Path) -> Result<Self> {
+        let cannot_lock = |path: &Path| format!("cannot lock {}", path.display());
+        let key = key.map(|it| lock_key(it).with_context(|| cannot_lock(it))).transpose()?;
+        let beside =
+            open(beside).ok().map(locked).transpose().with_context(|| cannot_lock(beside))?;
+        let mut _locks = Vec::from_iter(key.flatten().into_iter().chain(beside));
+        let own = folder.join(FILE);
+        let opened = files::make_folder(folder);
+        let refusal = match open(&own) {
+            Ok(file) => {
+                _locks.push(locked(file).with_context(|| cannot_lock(&own))?);
+                None
+            }
+            Err(error) => Some(opened.err().unwrap_or(anyhow!(error).context(cannot_lock(&own)))),
+        };
+        Ok(Self { _locks, refusal })
+    }
+
+    pub fn ensure_may_write(&self) -> Result<()> {
+        self.refusal.as_ref().map_or(Ok(()), |why| Err(anyhow!("{why:#}")))
+    }
 }
 
 fn lock_key(key: &Path) -> io::Result<Option<File>> {
@@ -27,15 +56,11 @@ fn lock_key(key: &Path) -> io::Result<Option<File>> {
     }
 }
 
-fn lock_folder(path: &Path) -> io::Result<Option<File>> {
-    let is_read_only =
-        |kind| matches!(kind, ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem);
-    match File::options().create(true).append(true).open(path) {
-        Err(_) if path.exists() => locked(File::open(path)?).map(Some),
-        // Nor can the folder be made, so no new payment is sent.
-        Err(error) if is_read_only(error.kind()) => Ok(None),
-        opened => locked(opened?).map(Some),
-    }
+/// Makes a lock's file, or opens one that another user has made.
+fn open(path: &Path) -> io::Result<File> {
+    files::refresh_name(path);
+    let made = File::options().create(true).append(true).open(path);
+    made.or_else(|error| File::open(path).map_err(|_| error))
 }
 
 fn locked(file: File) -> io::Result<File> {

@@ -56,6 +56,7 @@ impl Folder {
         let (from, path) = (last.payment.first.transfer.from, self.record.display());
         ensure!(from == *key, "{path} holds another key's payment");
         self.chain_of(&last.payment)?;
+        self.vouch_for_names()?;
         let last = last.holds_nonce().then(|| (ticket(&last.payment), last.payment.last_nonce()));
         // `441817a2` wrote a record with its own payment alone, and left this copy of the others.
         let spare = self.record.with_added_extension("tickets");

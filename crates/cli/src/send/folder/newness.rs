@@ -1,0 +1,41 @@
+//! Whether a folder knows all the names that its key has paid. One that was begun after the key's first payment
+//! may stand in for a folder that is lost or elsewhere, and only the key's owner can say that it does not.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use kestrel_client::Run;
+
+use super::{Folder, files, index};
+
+/// The file that marks such a folder. Its first payment writes it, so one without a name hides nothing.
+const BEGUN_LATE: &str = "begun-late";
+
+impl Folder {
+    /// Whether another folder may have a name of a key whose next nonce is this.
+    pub fn may_lack_names(&self, next_nonce: u64) -> Result<bool> {
+        match files::exists(&self.path.join(index::FOLDER))? {
+            true => files::exists(&self.path.join(BEGUN_LATE)),
+            false => Ok(next_nonce > 0),
+        }
+    }
+
+    /// Call it before a payment is first saved.
+    pub(super) fn note_first_payment(&self, run: &Run) -> Result<()> {
+        if !files::exists(&self.path.join(index::FOLDER))? && run.first.transfer.nonce > 0 {
+            self.write(BEGUN_LATE, &run.first.transfer.nonce)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the word of the key's owner, or of an earlier release's record, that no other folder has its names.
+    pub fn vouch_for_names(&self) -> Result<()> {
+        let mark = self.path.join(BEGUN_LATE);
+        self.turn.ensure_may_write().context("see --record")?;
+        files::make_folder(&self.path.join(index::FOLDER))?;
+        if files::exists(&mark)? {
+            fs::remove_file(&mark).with_context(|| format!("cannot remove {}", mark.display()))?;
+        }
+        Ok(())
+    }
+}
