@@ -7,13 +7,20 @@ const PLACES = 12;
 const LEAST_PLACES = 2;
 /** So many answers bring back one place. */
 const ANSWERS_A_PLACE = 32;
-/** A request that a proxy has refused, or that was given up, keeps its place for so long. */
+/** A request that a proxy has refused, or that was given up, keeps its place for at least so long. */
 const REFUSED_MS = 500;
 /** If requests wait so long for a place, more calls at once would only make each one slower. */
 const CROWDED_MS = 2000;
 
 export class Gate {
   #open = 0;
+  /** How many requests have begun. */
+  #begun = 0;
+  /**
+   * That number at the end of each request that was given up. A proxy that has stalled still counts
+   * those, so each keeps a place until a later request is answered.
+   */
+  #givenUp: number[] = [];
   #places = PLACES;
   /** Until an answer shows otherwise. */
   #isProxy = true;
@@ -36,9 +43,11 @@ export class Gate {
     const began = performance.now();
     await this.#turn(line, height, signal);
     const waited = performance.now() - began;
+    const number = ++this.#begun;
     let rests = false;
     try {
       const reply = await request();
+      this.#givenUp = this.#givenUp.filter((it) => it >= number);
       // Proxies name themselves, and a node does not.
       const { ok, status, headers } = reply[0];
       if (ok) this.#isProxy = headers.has("server");
@@ -52,11 +61,13 @@ export class Gate {
       if (waited > CROWDED_MS) this.#crowdedUntil = performance.now() + CROWDED_MS;
       return reply;
     } finally {
+      const [isGivenUp, begun] = [signal.aborted, this.#begun];
       const leave = () => {
         this.#open--;
+        if (isGivenUp) this.#givenUp = [...this.#givenUp.slice(-PLACES), begun];
         this.#admit();
       };
-      if (rests || signal.aborted) setTimeout(leave, REFUSED_MS);
+      if (rests || isGivenUp) setTimeout(leave, REFUSED_MS);
       else leave();
     }
   }
@@ -81,7 +92,8 @@ export class Gate {
 
   #admit(): void {
     for (const [line, waiting] of this.#lines) {
-      if (this.#isProxy && this.#open + 1 > this.#places) return;
+      const places = Math.max(this.#places - this.#givenUp.length, LEAST_PLACES);
+      if (this.#isProxy && this.#open + 1 > places) return;
       let [begin, lowest] = [undefined as (() => void) | undefined, Infinity];
       for (const [it, height] of waiting) if (height < lowest) [begin, lowest] = [it, height];
       this.#lines.delete(line);

@@ -178,6 +178,15 @@ export class Reading {
   ): Promise<Account[]> {
     const hexes = Array.from(addresses, addressToHex);
     if (hexes.length === 0) return [];
+    for (;;) {
+      const set = this.trust.firstHeight;
+      const all = await this.#accounts(hexes, options);
+      // Otherwise the signers of its earlier parts may have turned out to be retired.
+      if (set === this.trust.firstHeight) return all;
+    }
+  }
+
+  async #accounts(hexes: Hex[], options: CallOptions & { height?: number }): Promise<Account[]> {
     const all: (Account | undefined)[] = hexes.map(() => undefined);
     if (options.height !== undefined) {
       const height = givenHeight(options.height);

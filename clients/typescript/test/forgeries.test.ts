@@ -109,6 +109,21 @@ test("a client learns a change of the set from the block that has it", async () 
   }
 });
 
+test("a list is read again if the signers of its first part turn out to have retired", async () => {
+  const other = hash(text("other"));
+  let asked = 0;
+  const fetch = async (to: unknown) => {
+    const epoch = `${to}`.match(/from_epoch=(\d+)/)?.[1];
+    if (epoch) return Response.json({ handovers: epoch === "0" ? [handover] : [] });
+    const [signers, balance] = asked++ === 0 ? [byFounders, 99] : [bySuccessors, 5];
+    const answer = forge(genesis, customer, { ...signers, height: 9 }, 0, balance);
+    const absent = { exists: false, balance: "0", nonce: "0" };
+    return Response.json(`${to}`.includes(customer) ? answer : { ...answer, accounts: [absent] });
+  };
+  const read = await new Client({ url: "http://a", genesis, fetch }).accounts([customer, other]);
+  assert.equal(read[0]!.balance, 5n);
+});
+
 test("a set that retired a trusting period ago cannot vouch for its own block", async (t) => {
   const own = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
   const trust = new Trust(genesis);

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Gate } from "../src/gate.js";
+import { sleep } from "../src/http.js";
 import { Queue } from "../src/queue.js";
+import { timed } from "./clock.js";
 
 test("calls that keep a proxy crowded give way to the one that they wait for", async (t) => {
   const queue = new Queue(() => true);
@@ -44,5 +46,29 @@ test("requests whose time ends together do not each open a connection first", as
     end.abort();
     await requests[at];
   }
+  assert.equal(begun, 12);
+});
+
+timed("a proxy that has stalled gets few new connections, until it answers again", async () => {
+  const gate = new Gate();
+  let [begun, answers] = [0, false];
+  const pass = (ms: number) => {
+    const signal = AbortSignal.timeout(ms);
+    const request = async () => {
+      begun++;
+      signal.throwIfAborted();
+      if (answers) return [new Response("", { headers: { server: "nginx" } }), null] as const;
+      return new Promise<never>((_, reject) => signal.addEventListener("abort", reject));
+    };
+    return gate.pass("any", signal, request).catch(() => {});
+  };
+  // Their times end one after another, over two seconds.
+  await Promise.all(Array.from({ length: 200 }, (_, at) => pass(1000 + 10 * at)));
+  assert.ok(begun <= 12 + 2 * 4, `${begun}`);
+  await sleep(600);
+  answers = true;
+  await pass(1000);
+  [begun, answers] = [0, false];
+  await Promise.all(Array.from({ length: 20 }, () => pass(100)));
   assert.equal(begun, 12);
 });

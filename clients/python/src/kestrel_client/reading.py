@@ -105,9 +105,17 @@ class Reading:
     async def accounts(self, addresses: Iterable[str], height: int | None = None) -> list[Account]:
         """Any number, in order and all at one height. Nodes keep only their newest heights."""
         require(not isinstance(addresses, str), "give a list of addresses")
-        keys, verifier = [address_bytes(it) for it in addresses], self._verifier
-        if not keys:
-            return []
+        keys = [address_bytes(it) for it in addresses]
+        while keys:
+            signers = self._trust.first_height
+            found = await self._accounts(keys, height)
+            # Otherwise the signers of its earlier parts may have turned out to be retired.
+            if signers == self._trust.first_height:
+                return found
+        return []
+
+    async def _accounts(self, keys: list[bytes], height: int | None) -> list[Account]:
+        verifier = self._verifier
         at = (await self.account(keys[0].hex())).height if height is None else self._named(height)
         ask = self._nodes.ask if height is None else verifier.polled
         found, lacked = dict[bytes, Account](), len(keys)

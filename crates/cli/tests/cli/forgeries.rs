@@ -347,6 +347,39 @@ fn a_client_learns_a_change_of_the_set_from_the_block_that_has_it() {
 }
 
 #[test]
+fn a_list_is_read_again_if_the_signers_of_its_first_part_turn_out_to_have_retired() {
+    let mut chain = Committee::new(4, 2, EMPTY);
+    let (founded, mut retired) = (chain.clone(), chain.clone());
+    let [_, _, forged] = [(); 3].map(|()| retired.step());
+    let change = chain.change(Action::Add(candidate(4)));
+    let handovers =
+        json!({"handovers": [chain.extend(EMPTY, Vec::new(), vec![change]).handover()]});
+    let [_, new] = [(); 2].map(|()| chain.step());
+    let answer = |tip: &Tip| {
+        let mut answer = json!(AccountAnswer::new(3, EMPTY, None));
+        answer["proof"] =
+            json!({"path": "00", "headers": [tip.block.header()], "certificate": tip.certificate});
+        serde_json::from_value::<AccountAnswer>(answer).unwrap()
+    };
+    let (answers, asked) = ([answer(&forged), answer(&new)], Arc::new(AtomicU64::new(0)));
+    let (_shell, node) = node_of(&founded, move |path| {
+        let reply = match path {
+            "/v1/handovers?from_epoch=0" => handovers.clone(),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}),
+            "/v1/accounts" => json!(kestrel_client::AccountsAnswer::from(answers[1].clone())),
+            _ => json!(answers[usize::from(asked.fetch_add(1, Relaxed) > 0)]),
+        };
+        Some(reply.to_string().into())
+    });
+    let node = kestrel_client::Client::new(&node.url).unwrap();
+    let mut client = kestrel_client::VerifyingClient::new(node, founded.genesis());
+    let (runtime, list) =
+        (tokio::runtime::Runtime::new().unwrap(), [7, 8].map(|it| Address([it; 32])));
+    let read = runtime.block_on(client.accounts(&list)).unwrap();
+    assert_eq!([read[0].block, read[1].block], [new.block.digest(); 2]);
+}
+
+#[test]
 fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
     let mut chain = Committee::new(4, 8, EMPTY);
     let [old, new] = [chain.step(), chain.step()];

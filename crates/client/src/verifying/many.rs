@@ -25,6 +25,22 @@ impl VerifyingClient {
         addresses: &[Address],
         mut first: Verified,
     ) -> Result<Vec<Verified>, Error> {
+        loop {
+            let set = self.set_begins();
+            let all = self.read_after(addresses, first).await?;
+            // Otherwise the signers of its earlier parts have turned out to be retired.
+            if set == self.set_begins() {
+                return Ok(all);
+            }
+            first = self.account(&addresses[0]).await?;
+        }
+    }
+
+    async fn read_after(
+        &mut self,
+        addresses: &[Address],
+        mut first: Verified,
+    ) -> Result<Vec<Verified>, Error> {
         let (mut all, mut lacked) = (vec![None; addresses.len()], usize::MAX);
         while let Some(place) = all.first_mut() {
             *place = Some(first);
@@ -58,9 +74,9 @@ impl VerifyingClient {
         height: u64,
     ) -> Result<Vec<Verified>, Error> {
         loop {
-            let mut all = vec![None; addresses.len()];
+            let (mut all, set) = (vec![None; addresses.len()], self.set_begins());
             self.fill(&mut all, addresses, height, false).await?;
-            if self.stands_after_poll().await? {
+            if self.stands_after_poll().await? && set == self.set_begins() {
                 return Ok(all.into_iter().flatten().collect());
             }
         }
