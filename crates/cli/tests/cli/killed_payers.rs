@@ -33,7 +33,7 @@ impl Caller {
         let flags = match style {
             Style::NoWait => "--no-wait".into(),
             Style::Once => format!("--once {to}.{file}"),
-            Style::Named => format!("--name {to}.{file}"),
+            Style::Named => format!("--name {to}.{file} --new-folder"),
             Style::Plain | Style::ById => String::new(),
         };
         let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");

@@ -168,7 +168,7 @@ fn the_old_blocks_settle_a_payment_though_its_key_has_made_a_later_one_that_is_v
         let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
         leave_open(&wallet, &format!("{line} --record lost"));
         wallet.chain().include(&[first_transfer(&wallet, "invoice")]);
-        leave_open(&wallet, &send(2, "--name later"));
+        leave_open(&wallet, &send(2, "--name later --new-folder"));
         let archive = wallet.refound(2);
         is_made_anew.then(|| wallet.shell.ok(&send(2, "--name later")));
         wallet.shell.ok(&format!("{line} --genesis old.json --api {} --stale", archive.url));
@@ -226,7 +226,7 @@ fn the_nonce_of_an_account_that_was_declared_lost_proves_nothing() {
         let (mut wallet, line) = (Wallet::new(), send(1, &format!("--name invoice {terms}")));
         wallet.switch();
         (0..earlier).for_each(|nonce| pay_from_a_copy(&wallet, nonce));
-        wallet.shell.ok(&format!("{line} --no-wait"));
+        wallet.shell.ok(&format!("{line} --no-wait --new-folder"));
         assert!(wallet.chain().paid_to(FRIEND).contains(&1));
         let height = wallet.chain().height();
         wallet.refound_with(height, Lost::Payer);
@@ -247,7 +247,7 @@ fn the_loss_of_other_accounts_holds_up_no_payment_that_is_proven_unpaid() {
         let (mut wallet, line) = (Wallet::new(), send(1, "--name invoice"));
         has_paid_before.then(|| pay_from_a_copy(&wallet, 0));
         let height = wallet.chain().height();
-        leave_open(&wallet, &line);
+        leave_open(&wallet, &format!("{line} --new-folder"));
         wallet.chain().step();
         wallet.refound_with(height + u64::from(has_paid_before), Lost::Others);
         wallet.shell.ok(&line);

@@ -49,10 +49,11 @@ fn treasury_one_signer_fails_and_any_two_pay_once_from_that_account_alone() {
         ["a", "b", "c"]
             .into_iter()
             .for_each(|it| drop(shell.ok(&format!("sign {file} --key {it}.key"))));
-        assert_eq!(
-            field(&shell.ok(&propose("treasury", &file)), "bundle"),
-            field(&shown, "bundle")
-        );
+        let signed = shell.read(&file);
+        shell.fails(&propose("treasury", &file), "its nonce is used");
+        assert_eq!(shell.read(&file), signed);
+        let again = shell.ok(&format!("{} --nonce {nonce}", propose("treasury", &file)));
+        assert_eq!(field(&again, "bundle"), field(&shown, "bundle"));
         assert_eq!(shell.ok(&format!("submit {file}")), paid);
     }
     shell.fails(&propose("other", "0.json"), "holds another payment");

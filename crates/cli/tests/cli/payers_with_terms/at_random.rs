@@ -69,7 +69,7 @@ impl Scene {
             4..8 => {
                 for count in 0..self.rng.random_range(1..5) {
                     self.run(&format!(
-                        "send --key my.key --to {SHOP} --amount 1 --name {step}-{count} --record of-{copy}"
+                        "send --key my.key --to {SHOP} --amount 1 --name {step}-{count} --new-folder --record of-{copy}"
                     ));
                 }
             }
