@@ -192,6 +192,11 @@ static ssize_t after_write(int file, int syncs, ssize_t written) {
 int fsync(int file) { return sync_with(REAL(fsync), file); }
 int fdatasync(int file) { return sync_with(REAL(fdatasync), file); }
 
+// Each node stands for a machine with a disk of its own. The real call would wait for all that other nodes
+// and programs have written, and the mirror's links make a node call it at every start. Nor does it count
+// as durable in a power cut.
+int syncfs(int file) { return delay_sync(file), REAL(fsync)(file); }
+
 ssize_t write(int file, const void *bytes, size_t count) {
     return WRITE(0, REAL(write)(file, bytes, count));
 }

@@ -106,3 +106,21 @@ impl Shim {
         Ok(self.faults[node].1.write_all_at(bytes, offset)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_does_not_wait_for_the_rest_of_the_hosts_file_system() {
+        let folder = tempfile::tempdir().expect("a folder");
+        let shim = Shim::build(folder.path(), &[folder.path()], false).expect("a compiler");
+        let real = "int syncfs(int file) { __builtin_trap(); }";
+        let mut sync = Command::new("sync");
+        preload(&compile(folder.path(), "real", real).expect("a compiler"), &mut sync);
+        sync.arg("--file-system").arg(folder.path());
+        assert!(!sync.status().expect("coreutils").success(), "it makes no such call");
+        shim.preload(0, &mut sync);
+        assert!(sync.status().expect("coreutils").success());
+    }
+}

@@ -50,7 +50,7 @@ fn treasury_one_signer_fails_and_any_two_pay_once_from_that_account_alone() {
             .into_iter()
             .for_each(|it| drop(shell.ok(&format!("sign {file} --key {it}.key"))));
         let signed = shell.read(&file);
-        shell.fails(&propose("treasury", &file), "its nonce is used");
+        assert_eq!(shell.output(&propose("treasury", &file)).status.code(), Some(4));
         assert_eq!(shell.read(&file), signed);
         let again = shell.ok(&format!("{} --nonce {nonce}", propose("treasury", &file)));
         assert_eq!(field(&again, "bundle"), field(&shown, "bundle"));
