@@ -6,7 +6,7 @@
 
 [At first](paying-with-bundles.md) each client swapped cancels for the payments, behind the machine's back. No transcript had one. An independent tester (a model) then found four bugs there in an hour:
 [a copy paid a cancelled payroll](../bugs/clients/bug-copy-paid-a-cancelled-payroll.md), [a failed cancel left a payment to be sent](../bugs/clients/bug-refused-successor-was-saved-as-open.md),
-[a finished one ended the next payment](../bugs/clients/bug-finished-cancel-ended-the-next-payment.md), and one got 23 of a stuck payroll's 40 rows paid.
+[a finished one ended the next payment](../bugs/clients/bug-finished-cancel-ended-the-next-payment.md), and [one got 23 of a stuck payroll's 40 rows paid](../bugs/clients/bug-cancel-woke-a-stuck-payroll.md).
 
 ## The options
 

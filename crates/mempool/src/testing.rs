@@ -34,6 +34,15 @@ pub fn bundle(keys: usize, to: &[u64], nonce: u64, deadline: Deadline) -> Vec<Id
     identify(&bundle.seal().unwrap())
 }
 
+/// Calls off so many nonces of the sender of a [`bundle`] with one key.
+pub fn cancel(nonce: u64, count: usize) -> Vec<Identified> {
+    let key = account_key(0);
+    let rows = vec![(key.address(), 1, Reference::NONE); count];
+    let mut bundle = Unsealed::new(key.address(), nonce, &rows, Deadline::NONE, [0; 8]).unwrap();
+    bundle.sign(&ChainId([0; 32]), &key).unwrap();
+    identify(&bundle.seal().unwrap())
+}
+
 /// A whole state, of (index, balance, nonce).
 pub fn state(accounts: impl IntoIterator<Item = (u64, u64, u64)>) -> Fragment {
     let leaf = |(index, balance, nonce)| Leaf {

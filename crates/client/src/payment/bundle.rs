@@ -127,14 +127,6 @@ pub(super) fn add_signature(
     added.map_err(|_| Error::Signer(io::Error::other("the signer's signature does not hold")))
 }
 
-/// Whether this is its sender's word that the payments with its nonces are called off.
-pub(super) fn is_cancel(unit: Unit<'_>) -> bool {
-    let is_idle = |it: &Transfer| {
-        it.has_terms() && it.to == it.from && it.amount == 1 && it.reference().is_none()
-    };
-    unit.payments().iter().all(is_idle) && unit.deadline() == Deadline::NONE
-}
-
 impl From<kestrel_ledger::FormError> for Error {
     fn from(flaw: kestrel_ledger::FormError) -> Self {
         Self::InvalidPayment(InvalidPayment::Form(flaw))

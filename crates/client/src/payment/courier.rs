@@ -15,7 +15,7 @@ use tokio::{
 
 use super::{
     Originals, Record, Row, Run, Settlement, Signer,
-    bundle::{Bundle, is_cancel},
+    bundle::Bundle,
     settler::{Fate, Goal, Nonces, Open, Settler, Sighting, Start, Succession, World},
 };
 use crate::{
@@ -318,7 +318,7 @@ impl<R: Record> World for Courier<'_, R> {
         if !paid && !units_signed(&chain, [found]) {
             return Err(VerifyError::UnsignedRival.into());
         }
-        let fate = if !paid && is_cancel(found) {
+        let fate = if !paid && found.is_cancel() {
             own.ended = Some((Ending::Cancelled, height));
             Fate::Cancelled
         } else {

@@ -5,10 +5,7 @@ use std::slice;
 use kestrel_ledger::{ChainId, Deadline, Transfer, TransferId, Unit, units_signed};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Part, Payment, Settlement, Signer,
-    bundle::{Bundle, is_cancel},
-};
+use super::{Part, Payment, Settlement, Signer, bundle::Bundle};
 use crate::{Ending, Error, RunError};
 
 /// One payment of a [`Run`](super::Run).
@@ -55,7 +52,7 @@ impl Row {
 
     /// Whether it only calls off the payments with its nonces.
     pub fn is_cancel(&self) -> bool {
-        self.bundle.as_ref().is_some_and(|it| is_cancel(it.unit()))
+        self.bundle.as_ref().is_some_and(|it| it.unit().is_cancel())
     }
 
     /// What is sent.

@@ -88,7 +88,7 @@ fn successors_and_cancels_have_the_same_bytes() {
     let cancel =
         Bundle::to_oneself(device, &chain, get("/cancel/nonces/0")..=get("/cancel/nonces/1"), None);
     assert_eq!(Bundle(cancel.unwrap()), get("/cancel/records"));
-    assert!(bundle::is_cancel(get::<Bundle>("/cancel/records").unit()));
+    assert!(get::<Bundle>("/cancel/records").unit().is_cancel());
 }
 
 #[test]

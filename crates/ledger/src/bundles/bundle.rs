@@ -59,6 +59,14 @@ impl Deadline {
     }
 }
 
+impl Transfer {
+    /// Whether it could be a part of a cancel: it pays 1 to its sender, in a bundle, with no reference or deadline.
+    pub fn cancels(&self) -> bool {
+        let is_idle = self.has_terms() && self.to == self.from && self.amount == 1;
+        is_idle && self.reference().is_none() && Deadline::of([self]) == Deadline::NONE
+    }
+}
+
 impl<'a> Unit<'a> {
     /// Cuts `records` into plain transfers and bundles, and checks the form of each. It ends after a flaw.
     pub fn cut(mut records: &'a [Transfer]) -> impl Iterator<Item = Result<Self, FormError>> {
@@ -98,6 +106,11 @@ impl<'a> Unit<'a> {
         )?;
         require(!signed.iter().any(|(key, _)| key.is_anyones()), FormError::AnyonesKey)?;
         Ok(Self::of(whole))
+    }
+
+    /// Whether it is its sender's word that the payments with its nonces are called off.
+    pub fn is_cancel(self) -> bool {
+        self.payments().iter().all(Transfer::cancels)
     }
 
     /// The earliest of its transfers' deadlines.

@@ -65,6 +65,8 @@ struct Entry {
     first_arrival: u64,
     /// The arrival at which it passed its rivals, or 0.
     passed_at: u64,
+    /// Whether it is a cancel that has passed its rivals for good.
+    is_ahead: bool,
     /// By the pool's clock: when a client last sent it, and when it came to its stage.
     born: u64,
     since: u64,
@@ -312,6 +314,9 @@ impl Outbox {
             if accounts.refutes(records(unit)) {
                 self.park(id, Lack::Funds);
             } else {
+                if unit[0].1.cancels() {
+                    self.put_cancel_ahead(id);
+                }
                 [*id].into_iter().chain(woken).for_each(|id| self.queue(&id));
             }
         }
@@ -442,6 +447,7 @@ impl Outbox {
             is_behind_a_rival,
             first_arrival: self.last_arrival,
             passed_at: 0,
+            is_ahead: false,
             born: self.clock,
             since: self.clock,
             offered: None,

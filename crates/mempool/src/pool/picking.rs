@@ -108,12 +108,13 @@ pub(crate) fn left_out<'a>(
         .filter(move |unit| chosen.strip_prefix(unit.records()).map(|rest| chosen = rest).is_none())
 }
 
-/// Puts each sender's units in the order of their nonces, in the places that it has.
+/// Puts each sender's units in the order of their nonces, in the places that it has. Of rivals, which came from
+/// different nodes, a cancel goes first.
 pub(crate) fn in_order(transfers: Vec<Transfer>) -> Vec<Transfer> {
     let (mut highest, mut places) = (HashMap::default(), HashMap::<_, Vec<usize>>::default());
     highest.reserve(transfers.len());
     for Transfer { from, nonce, .. } in transfers.iter().filter(|it| !it.is_note()) {
-        if highest.insert(from, nonce).is_some_and(|earlier| earlier > nonce) {
+        if highest.insert(from, nonce).is_some_and(|earlier| earlier >= nonce) {
             places.entry(*from).or_default();
         }
     }
@@ -126,7 +127,7 @@ pub(crate) fn in_order(transfers: Vec<Transfer>) -> Vec<Transfer> {
     }
     for places in places.into_values() {
         let mut own = Vec::from_iter(places.iter().map(|at| units[*at]));
-        own.sort_by_key(|unit| unit.nonce());
+        own.sort_by_key(|unit| (unit.nonce(), !unit.is_cancel()));
         places.into_iter().zip(own).for_each(|(at, unit)| units[at] = unit);
     }
     units.into_iter().flat_map(Unit::records).copied().collect()

@@ -156,3 +156,37 @@ fn cancel_parked_payments_are_called_off_at_any_node_and_no_copy_pays() {
     never(shell, "submit single", "a cancel took its nonce");
     assert_eq!(balance(shell, &payee), 0);
 }
+
+/// Only its second row lacks funds, so each later one would apply once the nonce before it is used.
+#[test]
+fn a_cancel_of_a_stuck_payroll_wakes_none_of_its_rows() {
+    let (count, fleet) = (size(60), bank("", ""));
+    let (shell, runtime) = (&fleet.shell, Runtime::new().unwrap());
+    let [payer, payee] = ["payer", "payee"].map(|it| shell.ok(&format!("keygen {it}.key")));
+    let (large, small) = (1_000_000, count as u64 - 1);
+    fund(shell, &payer, large + 30 * count as u64);
+    let rows = format!("{payee},5\n{payee},{large}\n") + &format!("{payee},5\n").repeat(count - 2);
+    shell.write("pay.csv", format!("address,amount\n{rows}total,{}\n", large + 5 * small));
+    leave_open(
+        shell,
+        "send --key payer.key --csv pay.csv --once run --record of-run",
+        "/v1/transfers",
+    );
+    let rich = shell.ok(&format!("address {RICH}"));
+    shell.ok(&format!("send --key payer.key --to {rich} --amount {large}"));
+    let run: Run = serde_json::from_str(&shell.read("run")).unwrap();
+    let stuck = Vec::from_iter(run.rows().skip(1).map(|it| it.transfer));
+    let apis = [0, 2].map(|it| shell.api(it));
+    let nodes = apis.each_ref().map(|it| Client::new(it).unwrap());
+    for (node, rows) in nodes.iter().flat_map(|node| stuck.chunks(4096).map(move |it| (node, it))) {
+        assert_eq!(runtime.block_on(node.submit(rows)).unwrap().accepted, rows.len());
+    }
+    let is_parked = |node: &Client| {
+        runtime.block_on(node.transfer(&stuck[0].id())).ok() == Some(TransferFate::Parked)
+    };
+    eventually(|| nodes.iter().all(is_parked));
+
+    let cancel = format!("cancel run --key payer.key --record of-run --api {}", apis.join(","));
+    let results = timed("cancel", || shell.ok(&cancel));
+    assert_eq!((results.matches(",never,").count(), balance(shell, &payee)), (count, 0));
+}

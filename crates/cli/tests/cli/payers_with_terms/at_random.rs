@@ -4,13 +4,49 @@
 //! `KESTREL_SEEDS=100..130` runs other seeds.
 
 use kestrel_ledger::Address;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::payers_chain::{FUNDS, Wallet};
 
 const STAFF: Address = Address([7; 32]);
 const SHOP: Address = Address([8; 32]);
-const STEPS: usize = 14;
+
+#[derive(Clone, Copy)]
+enum Step {
+    Pay(&'static str),
+    Cancel(&'static str),
+    /// Other payments, with the folder of this copy.
+    Shop(&'static str),
+    Rival,
+    Deposit,
+    Refound,
+}
+
+/// Other payments most often come first, or the payroll would soon be paid and meet nothing more.
+fn draw_steps(rng: &mut StdRng) -> Vec<Step> {
+    use Step::*;
+    let early = [Shop("b"), Shop("b"), Shop("b"), Shop("a"), Rival, Rival, Pay("a")];
+    let any = [
+        Pay("a"),
+        Pay("b"),
+        Cancel("a"),
+        Cancel("b"),
+        Shop("a"),
+        Shop("b"),
+        Rival,
+        Deposit,
+        Refound,
+    ];
+    let mut steps = Vec::new();
+    for (choice, counts) in
+        [(&early[..], 0..3), (&[Cancel("a")], 0..4), (&[Refound], 0..2), (&any, 0..4)]
+    {
+        let count = rng.random_range(counts);
+        steps.extend((0..count).filter_map(|_| choice.choose(rng)));
+    }
+    steps.extend([Deposit, Pay("b"), Pay("a")]);
+    steps
+}
 
 struct Scene {
     wallet: Wallet,
@@ -40,7 +76,7 @@ impl Scene {
     /// Runs a command that may be killed, or whose node takes nothing. Returns its exit code and its output.
     fn run(&mut self, line: &str) -> (Option<i32>, String) {
         let mut command = self.wallet.shell.command(line);
-        match self.rng.random_range(0..5) {
+        match self.rng.random_range(0..10) {
             0 => _ = command.env("KILL_AT", self.rng.random_range(0..40).to_string()),
             1 => refuse_payments(&self.wallet),
             _ => {}
@@ -51,14 +87,13 @@ impl Scene {
         (output.status.code(), String::from_utf8(output.stdout).unwrap())
     }
 
-    fn step(&mut self, step: usize, rows: u64) {
-        let copy = ["a", "b"][self.rng.random_range(0..2)];
-        match self.rng.random_range(0..12) {
-            0..2 => {
+    fn take(&mut self, step: Step, rows: u64) {
+        match step {
+            Step::Pay(copy) => {
                 let (code, results) = self.run(&self.payroll(copy));
                 self.check(code, &results, rows);
             }
-            2..4 => {
+            Step::Cancel(copy) => {
                 let (code, results) =
                     self.run(&format!("cancel {copy} --key my.key --record of-{copy}"));
                 if code == Some(0) || results.contains(",never,") {
@@ -66,16 +101,17 @@ impl Scene {
                     self.was_cancelled = true;
                 }
             }
-            4..8 => {
-                for count in 0..self.rng.random_range(1..5) {
+            Step::Shop(copy) => {
+                for _ in 0..self.rng.random_range(2..8) {
+                    let name = self.story.len();
                     self.run(&format!(
-                        "send --key my.key --to {SHOP} --amount 1 --name {step}-{count} --new-folder --record of-{copy}"
+                        "send --key my.key --to {SHOP} --amount 1 --name {name} --new-folder --record of-{copy}"
                     ));
                 }
             }
-            8..10 => self.rival(),
-            10 => self.wallet.chain().deposit(FUNDS),
-            _ => self.refound(),
+            Step::Rival => self.rival(),
+            Step::Deposit => self.wallet.chain().deposit(FUNDS),
+            Step::Refound => self.refound(),
         }
     }
 
@@ -92,7 +128,8 @@ impl Scene {
 
     fn refound(&mut self) {
         let blocks = self.wallet.chain().transfers();
-        let height = self.rng.random_range(1..=blocks.len());
+        let height =
+            if self.rng.random_bool(0.5) { 1 } else { self.rng.random_range(1..=blocks.len()) };
         let kept = blocks[..height].iter().flatten().filter(|it| it.to == STAFF);
         self.kept.extend(kept.map(|it| it.amount));
         self.story += &format!("\na new chain from block {height} of {}", blocks.len());
@@ -122,7 +159,7 @@ fn run(seed: u64) {
     let (mut wallet, mut rng) = (Wallet::new(), StdRng::seed_from_u64(seed));
     wallet.switch();
     crate::slow_disk::preload(&mut wallet.shell, include_str!("../killed_payers.c"));
-    let rows = rng.random_range(1..=5);
+    let rows = rng.random_range(1..=4);
     let split = |row| if seed.is_multiple_of(3) && row < 2 { "x" } else { "" };
     let table =
         String::from_iter((0..rows).map(|it| format!("{STAFF},{},{}\n", 100 + it, split(it))));
@@ -137,14 +174,8 @@ fn run(seed: u64) {
     scene.wallet.refuse(None);
     scene.wallet.shell.write("b", scene.wallet.shell.read("a"));
 
-    for step in 0..STEPS + 2 {
-        if step < STEPS {
-            scene.step(step, rows);
-        } else {
-            scene.wallet.chain().deposit(FUNDS);
-            let (code, results) = scene.run(&scene.payroll(["a", "b"][step % 2]));
-            scene.check(code, &results, rows);
-        }
+    for step in draw_steps(&mut scene.rng) {
+        scene.take(step, rows);
         let (paid, story) = (scene.paid(), &scene.story);
         assert!(paid.is_sorted_by(|one, next| one < next), "paid twice: {paid:?}, {story}");
         let before = scene.at_the_cancel.as_ref();
@@ -154,7 +185,7 @@ fn run(seed: u64) {
 
 #[test]
 fn no_row_is_paid_twice_or_after_a_cancel_that_has_succeeded() {
-    let seeds = std::env::var("KESTREL_SEEDS").unwrap_or("0..40".into());
+    let seeds = std::env::var("KESTREL_SEEDS").unwrap_or("0..60".into());
     let (first, end) = seeds.split_once("..").expect("KESTREL_SEEDS is a range, such as 17..18");
     (first.parse().unwrap()..end.parse().unwrap()).for_each(run);
 }

@@ -3,6 +3,9 @@
 //! It is the one that came first. A later one *passes* it if a recheck finds that the later has the funds, and
 //! that no earlier one has. That ends as soon as an earlier one may have them. The payments to the sender
 //! are added up for that, or anyone could hold a correction back with dust.
+//!
+//! A *cancel* also passes rivals that lack an earlier nonce, and that is for good. One bundle takes only 16 nonces, so the
+//! cancel before it would otherwise wake them.
 
 use std::cmp::Reverse;
 
@@ -16,10 +19,17 @@ pub(super) struct Passed {
     needed: u64,
 }
 
+impl Entry {
+    /// Its order among rivals that all have the funds.
+    fn seniority(&self) -> (Reverse<bool>, u64) {
+        (Reverse(self.is_ahead), self.first_arrival)
+    }
+}
+
 impl Outbox {
     /// Where an entry stands in its sender's list.
     pub(super) fn place_of(&self, id: &TransferId) -> usize {
-        let among_rivals = |it: &Entry| (Reverse(it.passed_at), it.first_arrival);
+        let among_rivals = |it: &Entry| (Reverse(it.passed_at), it.seniority());
         let entry = &self.entries[id];
         let Transfer { from, nonce, .. } = &entry.transfer;
         let is_before = |(held, other): &(u64, TransferId)| {
@@ -36,9 +46,26 @@ impl Outbox {
 
     /// Puts an entry before its rivals, which lack funds since they cost at least `needed`.
     pub(super) fn pass_rivals(&mut self, id: &TransferId, balance: u64, needed: u64) {
-        let Transfer { from, nonce, .. } = self.entries[id].transfer;
+        let from = self.entries[id].transfer.from;
         let passed = self.passed.entry(from).or_insert(Passed { balance, needed });
         passed.needed = passed.needed.min(needed);
+        self.put_first(id);
+    }
+
+    /// Puts an entry before its rivals if it is a cancel, and the nonce before theirs is still unused.
+    pub(super) fn put_cancel_ahead(&mut self, id: &TransferId) {
+        let entry = &self.entries[id];
+        let sender = &self.senders[&entry.transfer.from];
+        let is_early = sender.next.unwrap_or(sender.by_nonce[0].0) < entry.transfer.nonce;
+        let is_cancel = entry.records().all(|it| it.is_note() || it.cancels());
+        if is_cancel && is_early && entry.is_behind_a_rival && !entry.is_ahead {
+            self.put_first(id);
+            self.entry(id).is_ahead = true;
+        }
+    }
+
+    fn put_first(&mut self, id: &TransferId) {
+        let Transfer { from, nonce, .. } = self.entries[id].transfer;
         let place = self.place_of(id);
         let sender = self.senders.entry(from).or_default();
         let at = sender.start_of(nonce);
@@ -80,7 +107,7 @@ impl Outbox {
         let passed = self.passed.remove(address);
         let Some(sender) = passed.and(self.senders.get_mut(address)) else { return };
         let list = sender.by_nonce.make_contiguous();
-        list.sort_by_cached_key(|(nonce, id)| (*nonce, self.entries[id].first_arrival));
+        list.sort_by_cached_key(|(nonce, id)| (*nonce, self.entries[id].seniority()));
         for (at, (nonce, id)) in list.iter().enumerate() {
             let is_behind = at > 0 && list[at - 1].0 == *nonce;
             self.entries

@@ -5,7 +5,10 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::{pool::batch::records, testing::bundle};
+use crate::{
+    pool::batch::records,
+    testing::{bundle, cancel},
+};
 
 const NONE: Deadline = Deadline::NONE;
 const ROOMY: Config = Config { capacity: 4000, per_sender: 100, ..CONFIG };
@@ -129,4 +132,58 @@ fn nothing_cuts_a_bundle_or_overfills_a_block_and_all_room_comes_back() {
         }
         assert_eq!(pool.counts(), Counts::default(), "seed {seed}");
     }
+}
+
+/// The units with this first nonce that a leader is sent.
+fn forwarded_with(pool: &mut Pool, nonce: u64) -> Vec<TransferId> {
+    let sent = pool.forwarded(usize::MAX);
+    Unit::all(&sent).filter(|it| it.nonce() == nonce).map(Unit::id).collect()
+}
+
+#[test]
+fn a_cancel_goes_before_a_rival_that_lacks_an_earlier_nonce_and_stays_there() {
+    for is_parked in [false, true] {
+        let (mut pool, [first, second]) = (Pool::new(ROOMY), [cancel(1, 16), cancel(17, 4)]);
+        let (rows, from) = (Vec::from_iter((1..=20).map(|it| beside(&first, it))), first[0].1.from);
+        pool.history.learn(&from, 1);
+        pool.submit(&rows).unwrap();
+        if is_parked {
+            pool.pass(STUCK_BLOCKS);
+            pool.review_all(6, 1);
+        }
+        pool.submit(&second).unwrap();
+        pool.submit(&first).unwrap();
+        assert_eq!(forwarded_with(&mut pool, 1), [rows[0].0], "that row may apply");
+        pool.pass(STUCK_BLOCKS);
+        pool.review_all(6, 1);
+        assert_eq!(forwarded_with(&mut pool, 1), [first[0].0]);
+        // Neither the funds, nor the earlier nonces, nor its payer bring the row back in front.
+        pool.finalize(&[(TransferId([1; 32]), Transfer { to: from, ..pay(5, 6, 1000, 0).1 })]);
+        pool.finalize(&first);
+        pool.submit(&rows[16..]).unwrap();
+        assert_eq!(forwarded_with(&mut pool, 17), [second[0].0]);
+    }
+}
+
+#[test]
+fn a_rival_goes_on_if_the_cancel_that_has_passed_it_lacks_funds() {
+    let (mut pool, late) = (Pool::new(ROOMY), cancel(1, 16));
+    let row = beside(&late, 1);
+    pool.history.learn(&row.1.from, 0);
+    pool.submit(&[row]).unwrap();
+    pool.submit(&late).unwrap();
+    assert_eq!(forwarded_with(&mut pool, 1), [late[0].0]);
+    pool.finalize(&[beside(&late, 0)]);
+    pool.pass(STUCK_BLOCKS);
+    let (account, fees) = (Account { balance: 8, nonce: 1 }, Fees { transfer: 1, account: 0 });
+    pool.recheck(&row.1.from, account, pool.history.height, fees, |_| Some(true));
+    assert_eq!(forwarded_with(&mut pool, 1), [row.0]);
+}
+
+#[test]
+fn a_leader_takes_a_cancel_before_a_rival_from_another_node() {
+    let (mut pool, late) = (Pool::new(ROOMY), cancel(0, 1));
+    pool.relay(peer(1), &[beside(&late, 0)]);
+    pool.relay(peer(2), &late);
+    assert_eq!(pool.first(9)[..2], bytes(&late));
 }
