@@ -2,13 +2,14 @@
 
 use std::io;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail};
 use kestrel_client::{Originals, Record, Run};
 use kestrel_ledger::{Genesis, unix_ms};
 
 use super::{
     files,
     folder::{Folder, Label, is_paid, ticket},
+    verdict::BadInput,
 };
 
 /// Progress is shown after so many payments.
@@ -40,9 +41,7 @@ impl<'a> Keeper<'a> {
         if !std::mem::take(&mut self.is_new) {
             let successors = run.rows().filter(|it| it.origin.is_some() && !it.is_paid());
             let next = successors.map(|it| it.transfer.nonce).min();
-            if let Some((asked, next)) = self.nonce.zip(next) {
-                ensure!(asked == next, "the sender's next nonce is {next}");
-            }
+            next.map_or(Ok(()), |next| BadInput::check_nonce(self.nonce, next))?;
             self.label.paid_ms = None;
             self.folder.save(self.label, run)?;
             warn(self.tell_file(run));
@@ -61,7 +60,10 @@ impl<'a> Keeper<'a> {
 
 impl Record for Keeper<'_> {
     fn before_sending(&mut self, run: &Run) -> io::Result<()> {
-        self.save_to_send(run).map_err(|error| io::Error::other(anyhow!("{error:#}")))
+        self.save_to_send(run).map_err(|error| match error.downcast::<BadInput>() {
+            Ok(flaw) => io::Error::other(flaw),
+            Err(error) => io::Error::other(format!("{error:#}")),
+        })
     }
 
     fn afterwards(&mut self, run: &Run) {

@@ -13,7 +13,7 @@ use super::{
     files,
     folder::{Entry, Folder, Label, is_paid, ticket},
     keeper::{Keeper, warn},
-    verdict,
+    verdict::{self, BadInput},
 };
 use crate::AlreadySaid;
 
@@ -112,7 +112,7 @@ impl Payer {
     ) -> Result<Entry> {
         let mut payment = self.client.prepare_run(&*self.key, rows, until).await?;
         let next = payment.first.transfer.nonce;
-        ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
+        BadInput::check_nonce(self.nonce, next)?;
         // A file of `--once` remembers its payment by itself.
         if label.is_named && label.file.is_none() && self.folder.may_lack_names(next)? {
             return Err(verdict::Repeat::of_lost_folder(&self.folder.path).into());

@@ -1,7 +1,11 @@
 //! All that a failed `kestrel send` says of payments. It follows from what is saved, and not from the
 //! step that failed: each payment is paid, will never be, or is open, and is this command's or another's.
 
-use std::path::{Path, PathBuf};
+use std::{
+    cmp::Ordering,
+    io,
+    path::{Path, PathBuf},
+};
 
 use kestrel_client::{Error, Part, Run, RunError, Settlement};
 
@@ -26,7 +30,7 @@ pub fn of_own(
         Some(_) if payment.is_signed_for_good() => Never::of(payment).into(),
         Some(lost) if payment.stays_lost => Verdict::lost(lost).into(),
         _ if needs_its_payer(&cause) => {
-            cause.context(format!("{what} is in doubt, and {NOTHING_NEW}"))
+            cause.context(format!("{what} may or may not be paid, and {NOTHING_NEW}"))
         }
         _ => {
             cause.context(format!("{what} may or may not be paid, and {command} finds out safely"))
@@ -39,9 +43,52 @@ pub fn needs_its_payer(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
         Some(Error::Run(
-            RunError::NotCarried(_) | RunError::NoTrace(_) | RunError::MaybePaid { .. }
+            RunError::NotCarried(_)
+                | RunError::Undecided(_)
+                | RunError::CancelUndone
+                | RunError::NoTrace(_)
+                | RunError::MaybePaid { .. }
         ))
     )
+}
+
+/// A flaw in what the command was given, which no retry mends. It says nothing of the payment's fate.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(String);
+
+impl BadInput {
+    /// Of a failure to take in a key or a payroll, unless that is the system's and may pass.
+    pub fn of(error: anyhow::Error) -> anyhow::Error {
+        use io::ErrorKind::{IsADirectory, NotFound, PermissionDenied};
+        let may_pass = |it: &io::Error| {
+            it.raw_os_error().is_some()
+                && !matches!(it.kind(), IsADirectory | NotFound | PermissionDenied)
+        };
+        let is_passing = error.chain().any(|it| it.downcast_ref().is_some_and(may_pass));
+        if is_passing { error } else { Self(format!("{error:#}")).into() }
+    }
+
+    /// Fails unless the sender's `next` nonce is that of `--nonce`. A later one may yet come.
+    pub fn check_nonce(asked: Option<u64>, next: u64) -> anyhow::Result<()> {
+        let why = format!("the sender's next nonce is {next}");
+        match asked.map(|it| it.cmp(&next)) {
+            Some(Ordering::Less) => Err(Self(why).into()),
+            Some(Ordering::Greater) => Err(anyhow::Error::msg(why)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether an error is one. So is a signer's failure, since a few tries with a wrong PIN lock a device.
+    pub fn is_behind(error: &anyhow::Error) -> bool {
+        match error.downcast_ref() {
+            Some(Error::Signer(_)) => true,
+            Some(Error::Run(RunError::Record(why))) => {
+                why.get_ref().is_some_and(|it| it.is::<Self>())
+            }
+            _ => error.is::<Self>(),
+        }
+    }
 }
 
 /// The proof that some payment is not paid and never will be, by any copy. It has an exit code of its own.

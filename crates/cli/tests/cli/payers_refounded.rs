@@ -102,7 +102,7 @@ fn a_payment_whose_nonce_the_old_chain_has_used_stays_open_until_the_old_blocks_
             false => pay_from_a_copy(&wallet, 0),
         }
         let archive = wallet.refound(2);
-        let (_, said) = wallet.failure(&line);
+        let said = wallet.refusal(&line);
         assert!(
             said.contains("may or may not be paid") && said.contains("earlier chain"),
             "{said}"
@@ -128,7 +128,7 @@ fn a_lost_payment_is_not_made_anew_while_a_copy_may_have_paid_its_successor() {
     wallet.failure(&send(2, "--nonce 9"));
     wallet.shell.ok(&send(1, "--once copy --record other"));
     wallet.refound(3);
-    assert!(wallet.failure(&send(1, "--once invoice")).1.contains("earlier chain"));
+    assert!(wallet.refusal(&send(1, "--once invoice")).contains("earlier chain"));
     assert!(wallet.chain().paid_to(FRIEND).is_empty());
 }
 
@@ -156,7 +156,7 @@ fn a_copy_that_has_missed_a_whole_chain_pays_nothing_that_this_may_have_paid() {
     wallet.shell.ok(&send(1, "--once invoice"));
     let archive = wallet.refound(2);
     let copy = send(1, "--once copy --record other");
-    assert!(wallet.failure(&copy).1.contains("earlier chain"));
+    assert!(wallet.refusal(&copy).contains("earlier chain"));
     wallet.shell.ok(&format!("{copy} --genesis old.json --api {} --stale", archive.url));
     assert_eq!(wallet.shell.ok(&copy), wallet.shell.ok(&send(1, "--once invoice")));
     assert!(wallet.chain().paid_to(FRIEND).is_empty());

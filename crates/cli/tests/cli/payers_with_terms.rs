@@ -132,7 +132,7 @@ fn before_the_switch_terms_are_refused_and_a_payrolls_columns_mean_nothing_for_g
     wallet.switch();
     assert_eq!(wallet.shell.ok(PAYROLL).matches(",paid,").count(), 2);
     assert!(wallet.refusal(&PAYROLL.replace("run", "again")).contains("--repeats"));
-    wallet.shell.fails(&PAYROLL.replace("run", "again --repeats run"), "line 3: a reference is");
+    wallet.shell.rejects(&PAYROLL.replace("run", "again --repeats run"), "line 3: a reference is");
     assert_eq!(wallet.chain().paid_to(FRIEND), [2, 3]);
 }
 
@@ -146,11 +146,11 @@ fn a_payroll_with_a_doubtful_reference_or_split_pays_nobody() {
         (&[(1, ",1.23457E+11")], "has rounded"),
     ] {
         write_payroll(&wallet, "split,reference", rows);
-        wallet.shell.fails(PAYROLL, why);
+        wallet.shell.rejects(PAYROLL, why);
     }
     let cut = format!("address,amount,reference\n{FRIEND},1,INV-1");
     wallet.shell.write("pay.csv", &cut);
-    wallet.shell.fails(&format!("{PAYROLL} --total 1"), "may be cut short");
+    wallet.shell.rejects(&format!("{PAYROLL} --total 1"), "may be cut short");
     for end in ["\n", "\r", "\r\n"] {
         wallet.shell.write("pay.csv", cut.replace(",1,", &format!(",{},", FUNDS + 1)) + end);
         wallet.shell.fails(&format!("{PAYROLL} --total {}", FUNDS + 1), "holds only");
@@ -224,7 +224,7 @@ fn a_voided_cancel_is_not_vouched_for_and_made_again_it_ends_every_copy_or_is_to
         wallet.switch();
         leave_open(&wallet, "cancel order --key my.key");
         for file in ["order", "beside"] {
-            assert!(wallet.failure(&line.replace("order", file)).1.contains("cancel it again"));
+            assert!(wallet.refusal(&line.replace("order", file)).contains("cancel it again"));
         }
         wallet.shell.ok(&send(2, "--name next"));
         if is_late {
@@ -301,7 +301,7 @@ fn a_cancel_ends_every_copy_also_of_a_payment_that_had_lost_its_nonce() {
         wallet.refound(1);
         wallet.switch();
         // A copy that has not seen the cancel could be paid on this chain.
-        assert!(wallet.failure(&line).1.contains("cancel it again"));
+        assert!(wallet.refusal(&line).contains("cancel it again"));
         wallet.shell.ok("cancel order --key my.key");
         wallet.exit(&line, 5);
         assert!(wallet.chain().paid_to(FRIEND).is_empty());
@@ -361,4 +361,26 @@ fn a_cancel_whose_payment_lapses_first_does_not_end_the_keys_next_one() {
     wallet.shell.ok("cancel late --key my.key");
     wallet.shell.ok(&send(2, "--name next"));
     assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+}
+
+#[test]
+fn the_manuals_loop_ends_on_what_no_retry_can_mend() {
+    let wallet = switched();
+    write_payroll(&wallet, "note", &[(1, "")]);
+    wallet.shell.rejects(&format!("{PAYROLL} --total 2"), "total");
+    wallet.shell.rejects(&PAYROLL.replace("my.key", "gone.key"), "gone.key");
+    let address = hex::encode(wallet.key.address().0);
+    wallet.shell.write("device", format!("[ $1 = address ] && echo {address}"));
+    let with_device = PAYROLL.replace("--key my.key", "--record bank");
+    let mut command = wallet.shell.command(&with_device);
+    let locked = command.args(["--signer", "sh device"]).output().unwrap();
+    assert_eq!(locked.status.code(), Some(2), "{locked:?}");
+
+    let saved = send(2, "--nonce 0 --name saved");
+    leave_open(&wallet, &saved);
+    rival(&wallet, 0, 1);
+    for line in [saved, send(3, "--nonce 0 --name new")] {
+        wallet.shell.rejects(&line, "next nonce is 1");
+    }
+    wallet.shell.fails(&send(3, "--nonce 2 --name new"), "next nonce is 1");
 }

@@ -194,17 +194,19 @@ fn no_row_is_paid_unless_all_are_sound_and_the_funds_suffice() {
         (format!("{},0", payee(0)), "line 32: a payment of 0"),
         (format!("{},5", Address([0; 32])), "line 32: anyone can spend"),
         (format!("{}x,5", payee(0)), "line 32"),
-        (format!("{0},{half}\n{0},{half}", payee(0)), "with its fees"),
     ] {
         shell.write("pay.csv", table(&format!("{}{last}\n", rows())));
-        shell.fails(&pay(KEY, "run"), cause);
+        shell.rejects(&pay(KEY, "run"), cause);
         assert!(!shell.path("run").exists());
     }
+    shell.write("pay.csv", table(&format!("{}{1},{half}\n{1},{half}\n", rows(), payee(0))));
+    shell.fails(&pay(KEY, "run"), "with its fees");
+    assert!(!shell.path("run").exists());
     let (without_total, total) = good.trim_end().rsplit_once("Total,").unwrap();
     let with_flag = format!("{} --total {total}", pay(KEY, "run"));
     shell.write("pay.csv", &without_total[..without_total.len() - 2]);
-    shell.fails(&pay(KEY, "run"), "pass --total");
-    shell.fails(&with_flag, "do not add up");
+    shell.rejects(&pay(KEY, "run"), "pass --total");
+    shell.rejects(&with_flag, "do not add up");
     assert!(!shell.path("run").exists());
     shell.write("pay.csv", without_total);
     let results = shell.ok(&with_flag);
