@@ -114,6 +114,7 @@ impl Cancel {
         name_others(&mut payer, &payment).await?;
         // Its outcome is about to be heard.
         label.is_unheard = false;
+        payer.folder.tell_first_nonce(&mut payment)?;
         let mut keeper = Keeper::of(&payer.folder, &payer.genesis, &mut label);
         payer.client.cancel(&*payer.key, &mut payment, &mut keeper).await.context(OPEN)?;
         warn(payer.folder.note_ending(&label, &payment));

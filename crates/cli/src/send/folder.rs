@@ -101,6 +101,8 @@ pub struct Last {
     pub height: u64,
     /// A height by which its nonces were used, if no block shows by what. No later command searches again.
     pub unproven_at: Option<u64>,
+    /// The lowest nonce that was sent on that chain from this folder.
+    pub first_nonce: Option<u64>,
 }
 
 pub struct Folder {
@@ -264,10 +266,19 @@ impl Folder {
     pub fn set_last(&self, label: &Label, run: &Run) -> Result<()> {
         let (place, checkpoint) = (label.place.clone(), run.checkpoint.clone());
         let height = run.rows().map(|it| it.unused_at).fold(0, u64::max);
-        self.write(
-            &last_of(&self.chain_of(run)?),
-            &Last { place, checkpoint, height, unproven_at: None },
-        )
+        let name = last_of(&self.chain_of(run)?);
+        let before = files::read::<Last>(&self.path.join(&name))?.and_then(|it| it.first_nonce);
+        let nonces = run.rows().filter(|it| !it.is_paid()).map(|it| it.transfer.nonce);
+        let first_nonce = nonces.chain(before).min();
+        self.write(&name, &Last { place, checkpoint, height, unproven_at: None, first_nonce })
+    }
+
+    /// Gives a run of an earlier chain what this folder knows against its saved outcomes.
+    pub fn tell_first_nonce(&self, run: &mut Run) -> Result<()> {
+        if run.chain(&self.genesis) != Some(*self.genesis.chain_id()) {
+            run.first_nonce_here = self.last()?.and_then(|it| it.first_nonce);
+        }
+        Ok(())
     }
 
     pub fn leave_unproven(&self, last: Last, height: u64) -> Result<()> {

@@ -263,6 +263,11 @@ fn a_payment_of_an_abandoned_block_is_not_confirmed_by_a_chain_that_keeps_its_he
     (0..3).for_each(|_| wallet.chain().step());
     wallet.refound(4);
     assert!(wallet.refusal(&line).contains("its block abandoned"));
+    // Nor once the new chain has used its nonce.
+    [2, 3].into_iter().for_each(|amount| drop(wallet.shell.ok(&send(amount, ""))));
+    for line in [&line, "cancel invoice --key my.key"] {
+        assert!(wallet.refusal(line).contains("its block abandoned"));
+    }
 }
 
 /// `385e602` signed successors at random, so no other copy can tell them from equal payments.

@@ -219,10 +219,12 @@ impl VerifyingClient {
             // A height alone names no block on a chain that has had two histories.
             if let Some(used) = run.last_used_nonce(&ancestor)
                 && run.block != Some((ancestor.height, ancestor.digest))
-                && self.sender(&run.first.transfer.from, 0).await?.account.unwrap_or_default().nonce
-                    <= used
             {
-                return Err(RunError::NoTrace(chain).into());
+                let now =
+                    self.sender(&run.first.transfer.from, 0).await?.account.unwrap_or_default();
+                if now.nonce <= used || run.first_nonce_here.is_some_and(|it| it <= used) {
+                    return Err(RunError::NoTrace(chain).into());
+                }
             }
             return Ok(Some(ancestor));
         }

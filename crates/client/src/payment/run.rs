@@ -42,6 +42,10 @@ pub struct Run {
     /// The payer's word that what an earlier chain has not paid is still owed, and was never cancelled. It is not saved.
     #[serde(skip)]
     pub may_carry_over: bool,
+    /// The lowest nonce that the caller knows the key to have signed for the present chain. An earlier chain cannot
+    /// have used it in a block that was kept. It is not saved.
+    #[serde(skip)]
+    pub first_nonce_here: Option<u64>,
 }
 
 impl Run {
@@ -58,6 +62,7 @@ impl Run {
             checked_on: None,
             is_funded: false,
             may_carry_over: false,
+            first_nonce_here: None,
         })
     }
 
