@@ -29,3 +29,6 @@ Only the chosen ones were built.
 ## The test
 
 `no_row_is_paid_twice_or_after_a_cancel_that_has_succeeded` runs the real command against a made-up node. Two copies of a payroll, each with a folder, meet other payments, rivals that drain the account, cancels, kills, lost links and refoundings, in an order that a seed draws.
+
+Its first form drew 14 steps evenly, and `d595354a` passed all 40 seeds: most payrolls were paid before they met anything. Now other payments, a cancel and a refounding most often come in that order, and the stories are short.
+That build fails each of the four runs of 15 seeds, two of them after a refounding.
