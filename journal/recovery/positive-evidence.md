@@ -2,7 +2,7 @@
 
 - **Decision.** `/health/ready` and `kestrel wait` count a copy only if its holder has said so itself, lately, of data that it has verified, synced and is set to keep. Unknown means no.
 - **Main figure.** Twelve cases in which a gate let data go or halted the chain all end well. A wait for `safe-to-wipe` on a small network takes about 13 s, where it took 10.
-- **Status.** Current. It replaces the counting in [replacing-machines.md](replacing-machines.md#readiness).
+- **Status.** Current. It replaces the counting in [replacing-machines.md](replacing-machines.md#readiness). Readiness now [needs readings too](only-a-reading-lets-go.md).
 
 ## The problem
 

@@ -3,6 +3,7 @@
 //! `watch` finds out what each has, `tend` keeps it whole, one `object` at a time, and `prune` deletes this node's files
 //! once two places have been read back. [`crate::demand`] reads from them. See journal/chain/archives-off-the-disk.md.
 
+mod for_gates;
 mod object;
 mod prune;
 mod tend;
@@ -17,7 +18,6 @@ use kestrel_gates::{
     Listed,
     copies::{Set, without},
 };
-pub(crate) use prune::read_back;
 
 use crate::{
     archive::set_of,
@@ -131,7 +131,7 @@ impl Chain {
             self.spawn(tend::run(shared.clone(), remote.clone()));
         }
         self.spawn(prune::run(shared.clone()));
-        self.spawn(crate::copies::archives::read_back_for_the_gates(shared.clone()));
+        self.spawn(for_gates::run(shared.clone()));
     }
 
     /// It never waits.

@@ -1,18 +1,21 @@
 //! What the tasks that count and claim copies share.
 
-pub(crate) mod archives;
+pub(crate) mod note;
 mod reading;
 pub(crate) mod reliance;
 
 use kestrel_gates::{
-    CLAIM_LASTS, ExpectedChange, Turn,
+    CLAIM_LASTS, ExpectedChange, ReadBack, Turn,
     copies::{Offers, Set},
 };
 use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::{reading::Readings, reliance::Reliance};
+use self::{
+    reading::Readings,
+    reliance::{Evidence, Request},
+};
 use crate::params::WORD_LASTS;
 
 #[derive(Default)]
@@ -31,7 +34,10 @@ pub(crate) struct Copies {
     pub(crate) turn: Mutex<Turn>,
     pub(crate) expected_change: Mutex<ExpectedChange>,
     pub(crate) wipe: Mutex<Option<Wipe>>,
-    pub(crate) reliance: Mutex<Reliance>,
+    /// `None` unless the node has had it [kept](crate::Chain::keep_evidence).
+    pub(crate) evidence: Mutex<Option<Evidence>>,
+    /// Held while that is written.
+    pub(crate) note: Mutex<Option<note::Writer>>,
 }
 
 /// Somebody is waiting to wipe this node.
@@ -52,11 +58,17 @@ impl Copies {
         self.gate_asked.lock().is_some_and(|at| at.elapsed() < CLAIM_LASTS)
     }
 
-    /// Whether somebody waits for what all other validators say.
-    pub(crate) fn awaits_claims(&self) -> bool {
-        self.is_at_a_gate()
-            || self.wipe_since().is_some()
-            || self.reliance.lock().wanted().is_some()
+    /// Says that the blocks which were `read` back are about to be deleted here, and are then no loss.
+    pub(crate) fn hand_over(&self, read: ReadBack) {
+        if let Some(evidence) = &mut *self.evidence.lock() {
+            evidence.reliance.hand_over(read);
+        }
+    }
+
+    /// A reading that is under way or has just ended is not repeated, so whoever waits for one asks again.
+    pub(crate) fn read_own_disk(&self, parts: Request) {
+        let parts = [(parts.state, &self.state_readings), (parts.archive, &self.archive_readings)];
+        parts.iter().filter(|(is_wanted, _)| *is_wanted).for_each(|(_, it)| it.request());
     }
 
     /// `None` if the node has not said lately.

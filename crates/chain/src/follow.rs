@@ -9,7 +9,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::unix_ms;
-use kestrel_net::{Lane, Peer};
+use kestrel_net::{Lane, Peer, PeerInfo};
 use kestrel_safety::LEASE;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -73,13 +73,13 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             shared.relayed.store(!shared.network.is_validator_address(&peer), Relaxed);
         }
         let outcome = match reply {
-            Some(reply) => take(shared, &peer, reply).await,
+            Some(reply) => beside_headers(shared, take(shared, &peer, reply)).await,
             None => None,
         };
         let now = Instant::now();
         match outcome {
             Some((reply, News::Blocks(records))) => {
-                shared.save(records).await;
+                beside_headers(shared, shared.save(records)).await;
                 return (reply.slot == Slot::Granted).then_some(peer);
             }
             Some((reply, News::Header { .. })) if withheld(want, reply.slot) => {
@@ -101,6 +101,26 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
         }
     }
     selection.feed().cloned()
+}
+
+/// Waits for the disk. One that hangs stops the tip, so the node goes on verifying headers, and knows how far behind it is.
+async fn beside_headers<T>(shared: &Arc<Shared>, on_disk: impl Future<Output = T>) -> T {
+    let headers = async {
+        loop {
+            sleep(CONSENSUS_PATIENCE).await;
+            let known = shared.freshness.borrow().known();
+            if let Some(PeerInfo { peer, .. }) = shared.peers().into_iter().find(|it| it.connected)
+                && let Some(reply) = ask(shared, &peer, known, Want::Announcement).await
+            {
+                take(shared, &peer, reply).await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        done = on_disk => done,
+        never = headers => never,
+    }
 }
 
 /// Whether a reply with a newer header should have had the block too.

@@ -1,11 +1,12 @@
 //! Gathers what `kestrel-gates` judges by. Each node says what it keeps (`history/claim`), and
 //! `history/survey` asks for that at first hand.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use kestrel_gates::{
-    CheckedCopies, Expectation, HistoryCopies, Leaver,
-    copies::{Lacking, Rule},
+    CheckedCopies, Expectation, HistoryCopies, Leaver, StateOrigin, Unread, Verdict,
+    copies::Lacking,
 };
 use kestrel_ledger::{Change, unix_ms};
 use kestrel_net::Peer;
@@ -15,14 +16,15 @@ use crate::{
     Chain,
     archive::set_of,
     copies::{
-        Wipe,
-        reliance::{Reliance, Request},
+        Wipe, note,
+        reliance::{Evidence, Request},
     },
     history::{
-        kept, lacking,
-        own::{self, own_blocks, rule, wanted_blocks},
+        evidence, kept, lacking,
+        own::{self, rule, wanted_blocks},
     },
     params::{SHORT_GAP, TURN_NOTED_EVERY},
+    turn_note::{Folder, Noted},
 };
 
 impl Chain {
@@ -48,13 +50,13 @@ impl Chain {
     /// Keeps this node in the line of those that are to go, for as long as it is called every few seconds.
     /// Returns whether `judge` has been able to spare it, and all ahead of it, for the whole `notice`, and it
     /// `has_rehearsed` their absence. That is told for how long the peers have been able to hear of this turn.
-    pub fn take_turn<E>(
+    pub fn take_turn(
         &self,
         wipes: bool,
         notice: Duration,
-        judge: impl FnOnce(&[Leaver]) -> Result<(), E>,
+        judge: impl FnOnce(&[Leaver]) -> Verdict,
         has_rehearsed: impl FnOnce(&[Leaver], Duration) -> bool,
-    ) -> Result<bool, E> {
+    ) -> Result<bool, String> {
         let (copies, rule, set) = (&self.shared.copies, rule(&self.shared), self.validators());
         let ticket = copies.turn.lock().queue(wipes, notice, rule.now, unix_ms());
         let own = (ticket, self.shared.key.mesh_key());
@@ -62,30 +64,46 @@ impl Chain {
         let verdict = judge(&ahead);
         let lasted = copies.turn.lock().advance(verdict.is_ok(), rule.now);
         let may_go = lasted.is_some_and(|it| has_rehearsed(&ahead, it) && it >= notice);
-        if may_go {
-            let wipes = copies.turn.lock().grant(rule.now);
-            self.shared.turn_note.remember_grant(unix_ms(), wipes);
+        let note = &self.shared.turn_note;
+        note.folders.iter().for_each(|it| it.outdated.notify_one());
+        verdict?;
+        let (now, turn) = (unix_ms(), copies.turn.lock().intent(rule.now));
+        match may_go.then(|| note.covers(now, turn.is_some_and(|it| it.wipes))) {
+            None | Some(Noted::Soon) => Ok(false),
+            Some(Noted::No) => {
+                Err("neither data/chain nor trust/ takes the note of its turn, which \
+                a reboot would then end: check the disks"
+                    .into())
+            }
+            Some(Noted::Yes) => {
+                let wipes = copies.turn.lock().grant(rule.now);
+                note.remember_grant(now, wipes);
+                Ok(true)
+            }
         }
-        self.shared.turn_note.outdated.notify_one();
-        verdict.map(|()| may_go)
     }
 
-    /// Keeps the note of this node's turn up to date. No gate waits for the disk.
+    /// Keeps the notes of this node's turn up to date.
     pub(crate) async fn note_turns(self) {
-        loop {
-            self.shared.turn_note.outdated.notified().await;
-            let turn = self.shared.copies.turn.lock().prolonged().map(|(at, wipes)| {
-                (unix_ms().saturating_sub(at.elapsed().as_millis() as u64), wipes)
-            });
-            self.shared.blocking(move |shared| shared.turn_note.set(turn)).await;
-            sleep(TURN_NOTED_EVERY).await;
-        }
+        let keep = async |folder: &Arc<Folder>| {
+            loop {
+                folder.outdated.notified().await;
+                let turn = self.shared.copies.turn.lock().prolonged().map(|(at, wipes)| {
+                    (unix_ms().saturating_sub(at.elapsed().as_millis() as u64), wipes)
+                });
+                let folder = folder.clone();
+                kestrel_work::blocking(move || folder.set(turn)).await;
+                sleep(TURN_NOTED_EVERY).await;
+            }
+        };
+        join_all(self.shared.turn_note.folders.iter().map(keep)).await;
     }
 
     /// Says that the node has been told to stop, which uses up its turn. After any other end, the next
-    /// start resumes that.
+    /// start resumes that. It also notes the latest readings.
     pub async fn end_turn(&self) {
         self.shared.blocking(|shared| shared.turn_note.end()).await;
+        self.shared.blocking(evidence::save).await;
     }
 
     /// Notes that `change` is on its way and counts on this node. Anyone can say so, so it must have
@@ -126,6 +144,12 @@ impl Chain {
         intent.filter(|it| it.is_leaving).map(|it| it.wipes)
     }
 
+    /// The highest verified header, with or without its block. A node's lag is judged by this, since a disk that hangs
+    /// stops its tip too.
+    pub fn known_height(&self) -> u64 {
+        self.shared.freshness.borrow().known()
+    }
+
     /// Says whether this node holds the whole of the present state. A yes must be repeated within 5 s.
     pub fn set_has_state(&self, has_state: bool) {
         *self.shared.copies.state.lock() = Some((has_state, Instant::now()));
@@ -150,7 +174,7 @@ impl Chain {
         is_read
             && self.is_current()
             && wanted.is_some_and(|it| it.is_empty())
-            && self.lacking_history().is_some_and(|all| all.iter().all(|it| it.offers == 0))
+            && self.lacking_history().is_some()
     }
 
     /// Whether this node is set to keep every block.
@@ -185,28 +209,40 @@ impl Chain {
         copies.filter(|_| self.is_current())
     }
 
-    /// Whether this node lacks anything that fewer than f + 2 other validators have read from their disks
-    /// since the first call. They are asked to do so for as long as this is called.
-    pub fn relies_on_unread_copies(&self, has_state: bool) -> bool {
-        let (shared, rule) = (&self.shared, rule(&self.shared));
-        let own = own::holdings(shared);
-        let mut reliance = shared.copies.reliance.lock();
-        let since = match *reliance {
-            Reliance::Unasked => rule.now,
-            Reliance::Awaited { since, .. } => since,
-            Reliance::Over => return false,
-        };
-        let offers = shared.copies.offers.lock();
-        let needs = offers.count(Rule { read_since: Some(since), ..rule }).needs(&own, !has_state);
-        let archive = own.wanted_blocks.is_none() || needs.lacks_history();
-        let parts = Request { state: needs.state, archive };
-        let relies = parts.state || parts.archive;
-        *reliance = if relies {
-            Reliance::Awaited { since, asked: rule.now, parts }
-        } else {
-            Reliance::Over
-        };
-        relies
+    /// From now on the node notices what it loses, and notes on its disk what has been read back since. Call it
+    /// once, right after the chain is opened. It blocks on the disk.
+    pub fn keep_evidence(&self, state: StateOrigin, fetches: bool) {
+        let (shared, disk) = (&self.shared, self.shared.archive.disk());
+        let found = note::Found { top: shared.height(), are_copied: shared.blank.was_marked };
+        let reliance = note::read(&*disk, &shared.key, found, state);
+        *shared.copies.evidence.lock() =
+            Some(Evidence { reliance, fetches, has_state: false, asked: None });
+        *shared.copies.note.lock() = Some(note::Writer::new(disk));
+        self.spawn(evidence::keep(shared.clone()));
+    }
+
+    /// What has yet to be read back, here or elsewhere. `None` until this node has counted its blocks, and while it
+    /// is out of touch.
+    pub fn unread(&self, has_state: bool) -> Option<Unread> {
+        evidence::review(&self.shared, Some(has_state))
+    }
+
+    /// Has that read, for as long as this is called every few seconds.
+    pub fn ask_for_readings(&self) {
+        if let Some(evidence) = &mut *self.shared.copies.evidence.lock() {
+            evidence.asked = Some(Instant::now());
+        }
+    }
+
+    /// Whether this node has read its own state and history back within the time that the operator has `waited`.
+    /// It does so while this is called every few seconds.
+    pub fn has_read_its_disk(&self, waited: Duration) -> bool {
+        let (copies, now) = (&self.shared.copies, Instant::now());
+        let is_due = |began: Option<Instant>| began.is_none_or(|it| now - it > waited);
+        let state = is_due(copies.state_readings.last_began());
+        let archive = is_due(copies.archive_readings.last_began());
+        copies.read_own_disk(Request { state, archive });
+        !state && !archive
     }
 
     /// Counts only disks that were read back within the time that the operator has `waited`. The peers
@@ -217,15 +253,14 @@ impl Chain {
         let since = asked.checked_sub(waited)?;
         let latest = shared.copies.wipe_since().map_or(since, |other| other.max(since));
         *shared.copies.wipe.lock() = Some(Wipe { since: latest, asked });
-        let mut blocks = own_blocks(shared)?;
-        if let Some(archives) = shared.offsite.read_back_since(since) {
-            blocks = archives.leaves_to_keep(blocks);
-        }
-        let headers = own::own_headers(shared);
-        let is_listed =
-            shared.archive.headers.inventory().unlisted(1..=shared.height()).next().is_none();
-        let offers = shared.copies.offers.lock();
-        let count = offers.count(Rule { read_since: Some(since), ..rule });
-        is_listed.then(|| count.after_wipe(blocks, headers, ahead))
+        let (at_stake, archives) = (own::at_stake(shared)?, shared.offsite.read_back_since(since));
+        Some(
+            shared
+                .copies
+                .offers
+                .lock()
+                .read_since(since, rule)
+                .after_wipe(at_stake, archives, ahead),
+        )
     }
 }

@@ -1,54 +1,79 @@
 //! Carries a node's turn over a crash, after which its operator may still stop it.
 //!
 //! The *note* is an empty file whose name says when the turn was last prolonged. So it cannot be torn, and
-//! needs no free block of the disk. A turn that is granted is also noted in memory, in case the disk refuses or
-//! hangs: `journal/bugs/recovery/bug-crash-ended-a-turn.md`.
+//! needs no free block of the disk. It is written beside the blocks and in the home, and leave is granted only while one
+//! of those has it. A grant is also noted in memory: `journal/bugs/recovery/bug-crash-ended-a-turn.md`.
 
 use std::{io, sync::Arc, time::Duration};
 
 use kestrel_disk::{Disk, Volatile};
-use kestrel_gates::Turn;
+use kestrel_gates::{LEAVE_LASTS, Turn};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::params::TURN_NOTED_EVERY;
+use crate::params::{TURN_NOTED_AHEAD, TURN_NOTED_EVERY};
 
 const PREFIX: &str = "turn-to-";
 
+/// Until when a turn was prolonged, in Unix milliseconds, and whether it wipes.
+type Prolonged = (u64, bool);
+
 pub(crate) struct Note {
+    pub(crate) folders: Vec<Arc<Folder>>,
+    /// With the last grant that it has. `None` once the node has been told to stop.
+    memory: Mutex<Option<(Arc<Volatile>, u64)>>,
+}
+
+/// Each is written by a task of its own, so that one which hangs holds up no other.
+pub(crate) struct Folder {
     disk: Arc<dyn Disk>,
     /// The notes that may be on the disk. `None` once the node has been told to stop.
     files: Mutex<Option<Vec<String>>>,
-    /// With the last grant that it has. `None` once the node has been told to stop.
-    memory: Mutex<Option<(Arc<Volatile>, u64)>>,
+    synced: Mutex<Option<Prolonged>>,
     pub(crate) outdated: Notify,
+}
+
+/// Whether a grant would outlast a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Noted {
+    Yes,
+    /// The disks are slow.
+    Soon,
+    No,
 }
 
 impl Note {
     /// Also returns what is left of an earlier process's turn. The `clock` shows `now` in Unix milliseconds.
     pub(crate) fn open(
-        disk: Arc<dyn Disk>,
+        disks: impl IntoIterator<Item = Arc<dyn Disk>>,
         memory: Option<Arc<Volatile>>,
         now: Instant,
         clock: u64,
     ) -> (Self, Turn) {
-        let mut files = disk.list().unwrap_or_default();
-        files.retain(|it| parse(it).is_some());
         let marks = memory.iter().flat_map(|it| it.find(PREFIX));
-        let names = files.iter().cloned().chain(marks.map(|(_, rest)| format!("{PREFIX}{rest}")));
-        let turn = names.filter_map(|it| parse(&it)).max().and_then(|(at, wipes)| {
+        let mut names = Vec::from_iter(marks.map(|(_, rest)| format!("{PREFIX}{rest}")));
+        let folder = |disk: Arc<dyn Disk>| {
+            let mut files = disk.list().unwrap_or_default();
+            files.retain(|it| parse(it).is_some());
+            names.extend(files.clone());
+            let (files, synced) = (Mutex::new(Some(files)), Mutex::default());
+            Arc::new(Folder { disk, files, synced, outdated: Notify::new() })
+        };
+        let folders = disks.into_iter().map(folder).collect();
+        let turn = names.iter().filter_map(|it| parse(it)).max().and_then(|(at, wipes)| {
             let granted = now.checked_sub(Duration::from_millis(clock.saturating_sub(at)))?;
             Some(Turn::resumed(at, wipes, granted))
         });
-        let memory = Mutex::new(memory.map(|it| (it, 0)));
-        let note = Self { disk, files: Mutex::new(Some(files)), memory, outdated: Notify::new() };
-        (note, turn.unwrap_or_default())
+        (Self { folders, memory: Mutex::new(memory.map(|it| (it, 0))) }, turn.unwrap_or_default())
     }
 
-    /// Notes a turn that was prolonged `at` a Unix time, and whether it `wipes`, or that there is none.
-    pub(crate) fn set(&self, turn: Option<(u64, bool)>) {
-        if let Some(files) = &mut *self.files.lock() {
-            self.replace(files, turn.map(name));
+    /// Whether a folder has a note of a grant `at` a Unix time.
+    pub(crate) fn covers(&self, at: u64, wipes: bool) -> Noted {
+        let synced = self.folders.iter().filter_map(|it| *it.synced.lock());
+        match synced.filter(|it| it.1 >= wipes).map(|it| it.0).max() {
+            Some(until) if until >= at => Noted::Yes,
+            Some(until) if Duration::from_millis(at - until) < LEAVE_LASTS => Noted::Soon,
+            _ => Noted::No,
         }
     }
 
@@ -62,19 +87,36 @@ impl Note {
         }
     }
 
-    /// Removes the note, and takes no other.
+    /// Removes the notes, and takes no other.
     pub(crate) fn end(&self) {
         self.memory.lock().take().inspect(|(memory, _)| memory.clear(PREFIX));
-        if let Some(files) = &mut self.files.lock().take() {
-            self.replace(files, None);
+        for folder in &self.folders {
+            if let Some(files) = &mut folder.files.lock().take() {
+                folder.replace(files, None);
+            }
+        }
+    }
+}
+
+impl Folder {
+    /// Notes a turn that was prolonged at a Unix time, or that there is none. The note reaches a little ahead, to cover
+    /// the grants until the next.
+    pub(crate) fn set(&self, turn: Option<Prolonged>) {
+        let ahead = TURN_NOTED_AHEAD.as_millis() as u64;
+        if let Some(files) = &mut *self.files.lock() {
+            self.replace(files, turn.map(|(at, wipes)| (at.saturating_add(ahead), wipes)));
         }
     }
 
-    fn replace(&self, files: &mut Vec<String>, new: Option<String>) {
+    fn replace(&self, files: &mut Vec<String>, turn: Option<Prolonged>) {
+        let new = turn.map(name);
+        if files.iter().eq(&new) {
+            return;
+        }
+        if turn.is_none() {
+            *self.synced.lock() = None;
+        }
         let mut attempt = || -> io::Result<()> {
-            if files.iter().eq(&new) {
-                return Ok(());
-            }
             if let Some(new) = new.as_ref().filter(|it| !files.contains(it)) {
                 self.disk.create(new)?;
                 files.push(new.clone());
@@ -85,17 +127,19 @@ impl Note {
             });
             self.disk.sync()
         };
-        if let Err(error) = attempt() {
-            tracing::warn!(%error, "cannot note this node's turn at the gate: check the disk");
+        match attempt() {
+            Ok(()) => *self.synced.lock() = turn,
+            // A home may be read-only. The gate says so if no folder takes the note.
+            Err(error) => tracing::debug!(%error, "cannot note this node's turn at the gate"),
         }
     }
 }
 
-fn name((at, wipes): (u64, bool)) -> String {
+fn name((at, wipes): Prolonged) -> String {
     format!("{PREFIX}{}-{at}", if wipes { "wipe" } else { "stop" })
 }
 
-fn parse(file: &str) -> Option<(u64, bool)> {
+fn parse(file: &str) -> Option<Prolonged> {
     let at = file.rsplit_once('-')?.1.parse().ok()?;
     [(at, false), (at, true)].into_iter().find(|it| name(*it) == file)
 }
@@ -103,24 +147,28 @@ fn parse(file: &str) -> Option<(u64, bool)> {
 #[cfg(test)]
 mod tests {
     use kestrel_disk::MemoryDisk;
-    use kestrel_gates::LEAVE_LASTS;
 
     use super::*;
 
     const AT: u64 = 1_000_000;
 
+    /// Has the first folder note a turn up to `at`.
+    fn set(note: &Note, at: u64, wipes: bool) {
+        note.folders[0].set(Some((at - TURN_NOTED_AHEAD.as_millis() as u64, wipes)));
+    }
+
     fn noted() -> (Arc<MemoryDisk>, Note) {
         let disk = Arc::new(MemoryDisk::new());
-        let (note, _) = Note::open(disk.clone(), None, Instant::now(), 0);
-        note.set(Some((AT - 1000, false)));
-        note.set(Some((AT, true)));
+        let (note, _) = Note::open([disk.clone() as _], None, Instant::now(), 0);
+        set(&note, AT - 1000, false);
+        set(&note, AT, true);
         (disk, note)
     }
 
     /// Whether a node that starts at `clock` is leaving so much `later`, and then whether it wipes.
     fn resumed(disk: &Arc<MemoryDisk>, clock: u64, later: Duration) -> Option<bool> {
         let now = Instant::now();
-        let intent = Note::open(disk.clone(), None, now, clock).1.intent(now + later);
+        let intent = Note::open([disk.clone() as _], None, now, clock).1.intent(now + later);
         intent.filter(|it| it.is_leaving).map(|it| it.wipes)
     }
 
@@ -139,7 +187,7 @@ mod tests {
     fn a_stop_ends_the_turn_also_if_a_write_comes_late() {
         let (disk, note) = noted();
         note.end();
-        note.set(Some((AT, false)));
+        set(&note, AT, false);
         assert!(disk.list().unwrap().is_empty());
     }
 
@@ -150,12 +198,13 @@ mod tests {
             (Arc::new(MemoryDisk::new()), tempfile::tempdir_in("/dev/shm").unwrap());
         let start = || {
             let memory = Volatile::open(vec![place.path().into()], "key", place.path());
-            let (note, turn) = Note::open(disk.clone(), Some(memory.into()), Instant::now(), AT);
+            let (note, turn) =
+                Note::open([disk.clone() as _], Some(memory.into()), Instant::now(), AT);
             (note, turn.intent(Instant::now()).is_some_and(|it| it.is_leaving))
         };
         let (note, _) = start();
         disk.fail_after(Some(0));
-        note.set(Some((AT, false)));
+        set(&note, AT, false);
         note.remember_grant(AT, false);
         disk.fail_after(None);
         let (note, is_leaving) = start();
@@ -166,14 +215,38 @@ mod tests {
     }
 
     #[test]
+    fn a_grant_waits_until_one_of_the_folders_has_its_note() {
+        let disks = [(); 2].map(|()| Arc::new(MemoryDisk::new()));
+        let open = || Note::open(disks.clone().map(|it| it as _), None, Instant::now(), AT);
+        let (note, _) = open();
+        let covers = |at| {
+            note.folders.iter().for_each(|it| it.set(Some((at, false))));
+            note.covers(at, false)
+        };
+        disks.iter().for_each(|it| it.fail_after(Some(0)));
+        assert_eq!(covers(AT), Noted::No);
+        disks[1].fail_after(None);
+        assert_eq!(covers(AT), Noted::Yes);
+        assert_eq!(note.covers(AT, true), Noted::No);
+        assert_eq!(
+            [10_000, 99_000].map(|ms| note.covers(AT + ms, false)),
+            [Noted::Soon, Noted::No]
+        );
+        assert!(
+            open().1.intent(Instant::now()).is_some_and(|it| it.is_leaving),
+            "a reboot ends it"
+        );
+    }
+
+    #[test]
     fn a_refused_write_leaves_a_note_and_the_next_tidies_up() {
         for steps in 0..3 {
             let (disk, note) = noted();
             disk.fail_after(Some(steps));
-            note.set(Some((AT + 1, true)));
+            set(&note, AT + 1, true);
             disk.fail_after(None);
             assert_eq!(resumed(&disk, AT, Duration::ZERO), Some(true));
-            note.set(Some((AT + 2, true)));
+            set(&note, AT + 2, true);
             assert_eq!(disk.list().unwrap(), ["turn-to-wipe-1000002"]);
         }
     }

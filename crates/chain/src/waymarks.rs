@@ -6,18 +6,14 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use commonware_cryptography::{Signer, Verifier, ed25519::Signature};
 use kestrel_disk::Disk;
-use kestrel_ledger::{Digest, NodeKey, Wire};
+use kestrel_ledger::{Digest, NodeKey};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use crate::{archive::HEIGHTS, folders::replace};
+use crate::{archive::HEIGHTS, signed::SignedFile};
 
-/// It has the signature, the highest height, and the digests from the lowest up.
-const FILE: &str = "waymarks-v1";
-const NAMESPACE: &[u8] = b"kestrel/waymarks/v1";
-/// Those of 60 years.
-const MOST_BYTES: u64 = 64 << 20;
+/// It has the highest height, and the digests from the lowest up.
+const FILE: SignedFile = SignedFile { name: "waymarks-v1", namespace: b"kestrel/waymarks/v1" };
 
 pub(crate) struct Waymarks {
     disk: Arc<dyn Disk>,
@@ -50,12 +46,7 @@ impl Waymarks {
     }
 
     fn read(&self, key: &NodeKey) -> Option<Saved> {
-        let file = self.disk.open(FILE).ok()?;
-        let mut bytes = vec![0; file.size().ok().filter(|it| *it <= MOST_BYTES)? as usize];
-        file.is_read(0, &mut bytes).then_some(())?;
-        let (signature, body) = bytes.split_at_checked(64)?;
-        let signature: Signature = Wire::from_bytes(signature).ok()?;
-        key.mesh().public_key().verify(NAMESPACE, body, &signature).then_some(())?;
+        let body = FILE.read(&*self.disk, key)?;
         let (top, digests) = body.split_first_chunk()?;
         let digests = digests.as_chunks().0.iter().copied().map(Digest);
         let digests = BTreeMap::from_iter(heights(0, u64::from_be_bytes(*top)).zip(digests));
@@ -66,6 +57,6 @@ impl Waymarks {
     pub(crate) fn save(&self, key: &NodeKey, top: u64, digests: &[Digest]) -> io::Result<()> {
         let body =
             Vec::from_iter(top.to_be_bytes().into_iter().chain(digests.iter().flat_map(|it| it.0)));
-        replace(&*self.disk, FILE, &[&key.mesh().sign(NAMESPACE, &body)[..], &body].concat())
+        FILE.write(&*self.disk, key, &body)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
-use kestrel_client::{Client, Overview, Status};
+use kestrel_client::{Client, Overview};
 use kestrel_gates::Verdict;
 use tokio::time::{Instant, sleep};
 
@@ -40,7 +40,7 @@ enum Condition {
     Follower,
     /// It holds the whole of the present state
     Complete,
-    /// It holds a sealed copy of the whole state, the blocks above it, and its history
+    /// It has read back a sealed copy of the whole state, the blocks above it, and its history
     Durable,
     /// Besides, that history is all of the chain's
     History,
@@ -99,8 +99,14 @@ impl Args {
         };
         let status = &overview.status;
         ensure_supported(client, status)?;
-        let is_meant = resident.map_or(Ok(()), |resident| resident.has_given(status));
-        if let Err(why) = is_meant.and_then(|()| self.judge(&overview)) {
+        if let Some(Err(why)) = resident.map(|resident| resident.has_given(status)) {
+            return Ok(Err(why));
+        }
+        let verdict = self.judge(&overview);
+        // A reading is far quicker than the check by which a node that has just started becomes durable.
+        let may_read = verdict.is_ok() || status.complete && status.height >= self.height;
+        let reading = if may_read { self.check_readings(client, began).await } else { Ok(()) };
+        if let Err(why) = verdict.and(reading) {
             return Ok(Err(why));
         }
         Ok(if self.is_a_gate() {
@@ -111,11 +117,19 @@ impl Args {
                 }
                 verdict => verdict.map(|is_granted| is_granted && held >= notice),
             }
-        } else if matches!(self.condition, Some(Condition::Voting)) && may_rely_on_others(status) {
-            check_readings(client).await.map(|()| true)
         } else {
             Ok(true)
         })
+    }
+
+    /// Operators let another copy go on these conditions, so no status will do. The node has disks read back.
+    async fn check_readings(&self, client: &Client, began: Instant) -> Verdict {
+        let answer = match self.condition {
+            Some(Condition::Voting) => client.ready().await,
+            Some(Condition::Durable | Condition::History) => client.durable(began.elapsed()).await,
+            _ => Ok(()),
+        };
+        answer.map_err(|error| format!("{:#}", explain(client, error)))
     }
 
     fn is_a_gate(&self) -> bool {
@@ -144,13 +158,4 @@ impl Args {
             Some(Condition::History) => report.keeps_the_history(),
         }
     }
-}
-
-/// Only the node knows whether its peers have read what it lacks.
-async fn check_readings(client: &Client) -> Verdict {
-    client.ready().await.map_err(|error| format!("{:#}", explain(client, error)))
-}
-
-fn may_rely_on_others(status: &Status) -> bool {
-    !status.fill_off && (!status.complete || status.history_blocks_left != Some(0))
 }

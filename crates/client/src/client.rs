@@ -163,6 +163,12 @@ impl Client {
         self.bytes(self.get("/health/ready")).await.map(drop)
     }
 
+    /// Succeeds if the node is durable, and has read its disk back in the time that the caller has `waited`.
+    pub async fn durable(&self, waited: Duration) -> Result<(), Error> {
+        let path = format!("/health/durable?waited_ms={}", waited.as_millis());
+        self.bytes(self.get(&path)).await.map(drop)
+    }
+
     /// The node's metrics, as text for Prometheus.
     pub async fn metrics(&self) -> Result<String, Error> {
         String::from_utf8(self.bytes(self.get("/metrics")).await?).map_err(Error::malformed)

@@ -25,7 +25,7 @@ pub use history::{
     AccountPayment, AccountPayments, Cursor, HeightAnswer, HeightQuery, MAX_PAYMENTS, Order,
     PaymentsQuery,
 };
-pub use kestrel_gates::{CheckedCopies, FirstVote, HistoryCopies};
+pub use kestrel_gates::{CheckedCopies, FirstVote, HistoryCopies, Unread};
 pub use payments::{BlockPayments, FinalTransfer, MAX_POSTED, MAX_WATCHED, StreamQuery};
 pub use receipt::{FeesAnswer, FeesQuery, LeafQuery, ReceiptAnswer};
 pub use stage::{Stage, Stages};

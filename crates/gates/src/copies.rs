@@ -2,19 +2,20 @@
 
 #![expect(missing_docs, reason = "names without a comment say it all")]
 
+mod checked;
+
 use std::{
     collections::{BTreeMap, HashMap},
     ops::RangeInclusive,
 };
 
 use kestrel_ledger::{MeshKey, ValidatorSet};
-use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
+use rangemap::RangeInclusiveMap;
 use tokio::time::Instant;
 
-use crate::{CLAIM_LASTS, CheckedCopies, HistoryCopies, Intent, Leaver};
-
-/// Heights.
-pub type Set = RangeInclusiveSet<u64>;
+pub use self::checked::Checked;
+pub use crate::heights::{Set, without};
+use crate::{CLAIM_LASTS, HistoryCopies, Intent, Leaver, Parts, heights::size};
 
 /// So many copies of each block are to be left after a wipe.
 const COPIES: usize = 2;
@@ -67,7 +68,7 @@ pub enum LastReading {
 }
 
 impl LastReading {
-    /// Whether a wipe that has been waited for `since` then must wait for another reading.
+    /// Whether a gate that counts only readings `since` then must wait for another.
     pub fn is_due(self, since: Option<Instant>) -> bool {
         since.is_some_and(|since| match self {
             Self::Never => true,
@@ -83,8 +84,6 @@ pub struct Rule {
     /// Whether this node is one.
     pub is_validator: bool,
     pub now: Instant,
-    /// If set, only what has been read back since then counts.
-    pub read_since: Option<Instant>,
 }
 
 /// What was heard, by the address `A` of each peer.
@@ -149,6 +148,14 @@ impl<A> Offers<A> {
         })
     }
 
+    /// What the operator has `declared` lost, and has not turned up. Headers outlive their blocks, so they count apart.
+    pub fn given_up(&self, declared: &Set, rule: Rule) -> Parts {
+        let count = self.count(rule);
+        let headers =
+            count.of_validators().fold(declared.clone(), |lost, it| without(lost, &it.headers));
+        Parts { state: false, blocks: without(declared.clone(), &self.all()), headers }
+    }
+
     /// The claims that are recent enough to count.
     pub fn count(&self, rule: Rule) -> Count<'_, A> {
         let claims = self.by_peer.iter().filter_map(|(peer, it)| Some((peer, it.claim.as_ref()?)));
@@ -171,15 +178,14 @@ impl<A> Count<'_, A> {
     }
 
     fn counts(&self, claim: &Claim) -> bool {
-        (claim.is_validator || claim.is_named || !self.rule.is_validator)
-            && !claim.archive_read.is_due(self.rule.read_since)
+        claim.is_validator || claim.is_named || !self.rule.is_validator
     }
 
     /// What a node with these holdings knows too few copies of.
     pub fn needs(&self, own: &Holdings, lacks_state: bool) -> Needs {
         let beyond = |all: &Option<Set>, known| without(all.clone().unwrap_or_default(), &known);
         Needs {
-            state: lacks_state && self.state_copies() < self.rule.faults + 2,
+            state: lacks_state && !self.has_plenty_of_states(),
             lacking_blocks: beyond(&own.wanted_blocks, self.plenty(|it| &it.blocks)),
             held_blocks: beyond(&own.blocks, in_at_least(COPIES, self.claimed().values())),
             headers: without(own.wanted_headers.clone(), &self.plenty(|it| &it.headers)),
@@ -200,18 +206,6 @@ impl<A> Count<'_, A> {
         ahead
     }
 
-    /// What would be left of a node's `blocks` and `headers` without it, and without those `ahead` that are to be wiped.
-    pub fn after_wipe(mut self, blocks: Set, headers: Set, ahead: &[Leaver]) -> CheckedCopies {
-        // Anyone can claim another's key, so only a claim that has an intent of its own is left out.
-        let goes = |claim: &Claim| ahead.iter().any(|it| it.wipes && it.key == claim.key);
-        self.claims.retain(|(_, claim)| claim.intent.is_none() || !goes(claim));
-        CheckedCopies {
-            state_copies: self.state_copies() as u64,
-            scarce_blocks: size(&without(blocks, &self.spare_blocks())),
-            scarce_headers: size(&without(headers, &self.beyond_liars(|it| &it.headers))),
-        }
-    }
-
     /// Whether so many validators stand `near` a tip that the rest are no quorum.
     pub fn stand_at(&self, near: RangeInclusive<u64>) -> bool {
         let stands = |it: &&Claim| it.top.is_some_and(|top| near.contains(&top));
@@ -220,21 +214,23 @@ impl<A> Count<'_, A> {
 
     /// How many validators hold the whole state.
     pub fn state_copies(&self) -> usize {
-        let holds = |it: &&Claim| it.has_state && !it.state_read.is_due(self.rule.read_since);
-        self.of_validators().filter(holds).count()
+        self.of_validators().filter(|it| it.has_state).count()
+    }
+
+    /// Of so many, f + 1 are left once the next machine has lost its copy.
+    fn has_plenty_of_states(&self) -> bool {
+        self.state_copies() >= self.rule.faults + 2
     }
 
     /// What an honest validator keeps, and one more validator says that it does.
     fn beyond_liars(&self, part: fn(&Claim) -> &Set) -> Set {
-        let claims = self.of_validators().filter(|it| self.counts(it));
-        in_at_least(COPIES.max(self.rule.faults + 1), claims.map(part))
+        in_at_least(COPIES.max(self.rule.faults + 1), self.of_validators().map(part))
     }
 
     /// What stays [beyond liars](Self::beyond_liars) when one more disk goes, so that this node is ready
     /// without it.
     fn plenty(&self, part: fn(&Claim) -> &Set) -> Set {
-        let claims = self.of_validators().filter(|it| self.counts(it));
-        in_at_least(COPIES.max(self.rule.faults + 1) + 1, claims.map(part))
+        in_at_least(COPIES.max(self.rule.faults + 1) + 1, self.of_validators().map(part))
     }
 
     /// The blocks of each node that counts.
@@ -252,7 +248,7 @@ impl<A> Count<'_, A> {
     /// The blocks whose copy on this node can go. A liar can delete a block right after any proof that it has
     /// it, so fewer nodes than may lie count only if the operator has named them.
     fn spare_blocks(&self) -> Set {
-        let named = self.claims.iter().filter(|(_, it)| it.is_named && self.counts(it));
+        let named = self.claims.iter().filter(|(_, it)| it.is_named);
         let named = by_key(named.map(|(_, it)| (it.key, it.blocks.clone())));
         &in_at_least(COPIES, named.values()) | &self.beyond_liars(|it| &it.blocks)
     }
@@ -268,20 +264,18 @@ pub struct Holdings {
 
 /// What a node wants to know of more copies of.
 pub struct Needs {
-    pub state: bool,
+    state: bool,
     lacking_blocks: Set,
     held_blocks: Set,
     headers: Set,
 }
 
 impl Needs {
-    /// Whether the node lacks blocks or headers that are not plentiful.
-    pub fn lacks_history(&self) -> bool {
-        !self.lacking_blocks.is_empty() || !self.headers.is_empty()
-    }
-
     pub fn is_empty(&self) -> bool {
-        !self.state && !self.lacks_history() && self.held_blocks.is_empty()
+        !self.state
+            && [&self.lacking_blocks, &self.held_blocks, &self.headers]
+                .iter()
+                .all(|it| it.is_empty())
     }
 
     pub fn is_helped_by(&self, offer: &Offer) -> bool {
@@ -293,15 +287,6 @@ impl Needs {
                     || meet(&it.headers, &self.headers)
             })
     }
-}
-
-pub fn without(mut set: Set, other: &Set) -> Set {
-    other.iter().for_each(|range| set.remove(range.clone()));
-    set
-}
-
-fn size(set: &Set) -> u64 {
-    set.iter().map(|range| range.end() - range.start() + 1).sum()
 }
 
 /// A node counts once, under however many addresses it is known.

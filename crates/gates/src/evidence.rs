@@ -3,7 +3,7 @@
 
 use tokio::time::Instant;
 
-use crate::copies::{Set, without};
+use crate::heights::{Set, without};
 
 /// Heights that two independent places say they hold. The blocks may have rotted there.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,5 +63,9 @@ impl ReadBack {
     /// Those of these `heights` whose copy must stay, since they were not given back.
     pub fn leaves_to_keep(&self, heights: Set) -> Set {
         without(heights, &self.heights)
+    }
+
+    pub(crate) fn into_heights(self) -> Set {
+        self.heights
     }
 }

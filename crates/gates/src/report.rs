@@ -25,6 +25,7 @@ pub struct Report<'a> {
     pub keeps_all_blocks: bool,
     pub history_blocks_left: Option<u64>,
     pub history_copies: Option<HistoryCopies>,
+    pub unread: Option<Unread>,
     pub other_copies: Option<u64>,
     pub max_faulty: u64,
     pub quorum_margin: Option<i64>,
@@ -61,12 +62,25 @@ pub struct HistoryCopies {
     pub scarce_headers_left: u64,
 }
 
+/// What a node has lost or was given, and nobody has read back since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unread {
+    /// It lacks part of the state, and fewer than f + 2 other validators have read theirs.
+    pub state: bool,
+    /// Blocks that it lacks, and that neither so many have read, nor two archives or keepers have given back.
+    pub blocks: u64,
+    /// The same of its headers.
+    pub headers: u64,
+    /// Its data was copied or restored, and it has not read all of that.
+    pub own_copy: bool,
+}
+
 /// What would be left if a node were wiped. Only disks that have just been read back count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CheckedCopies {
     /// How many other validators have a sealed copy of the whole state.
     pub state_copies: u64,
-    /// The node's blocks that neither f + 1 other validators keep, nor two of the `keepers` in its settings.
+    /// The blocks that it may hold and that neither f + 1 other validators keep, nor two of the `keepers` in its settings.
     pub scarce_blocks: u64,
     /// Its headers that fewer than f + 1 other validators have, with the handovers among them.
     pub scarce_headers: u64,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{CheckedCopies, FirstVote, HistoryCopies, Leaver, Report};
+use crate::{CheckedCopies, FirstVote, HistoryCopies, Leaver, Report, Unread};
 
 /// A machine that has just been switched off counts in the margin and the copies of others for up to this long.
 const NEWS_ARRIVES: Duration = Duration::from_secs(10);
@@ -19,16 +19,29 @@ fn require(holds: bool, otherwise: impl Into<String>) -> Verdict {
 impl Report<'_> {
     /// It answers queries, and a rolling replacement may go on to the next machine.
     pub fn ready(&self) -> Verdict {
+        self.seems_ready()?;
+        self.lacks_nothing_unread()?;
+        let is_read = self.unread.is_some_and(|it| !it.own_copy);
+        require(is_read, "its data was copied or restored, and it has yet to read that back")
+    }
+
+    /// By what the others say, it is ready. That is worth having them read their disks.
+    pub fn seems_ready(&self) -> Verdict {
         self.answers()?;
         self.has_voted()?;
         self.lacks_nothing_scarce()
     }
 
-    /// The rest of [`Self::ready`], which no report shows. Only a validator's wipe takes a copy that others count, and
-    /// only one that fills will ever make up for it.
-    pub fn copies_are_read(&self, relies_on_unread: impl FnOnce() -> bool) -> Verdict {
-        let unread = "other validators have yet to read what it lacks back from their disks";
-        require(!self.has_a_seat() || self.fill_off || !relies_on_unread(), unread)
+    /// Whatever it lacks has been read back elsewhere since it began to lack that.
+    pub fn lacks_nothing_unread(&self) -> Verdict {
+        let Unread { state, blocks, headers, .. } =
+            self.unread.ok_or("it has not counted its blocks yet")?;
+        let unread = |what| {
+            format!("{what} yet to be read back elsewhere, which asking /health/ready brings about")
+        };
+        require(!state, unread("the state that it lacks has".into()))?;
+        require(blocks == 0, unread(format!("{blocks} blocks that it lacks have")))?;
+        require(headers == 0, unread(format!("{headers} headers that it lacks have")))
     }
 
     /// Whatever it lacks is on so many other disks that the next machine may be replaced.
@@ -85,6 +98,9 @@ impl Report<'_> {
         require(self.complete, self.held())?;
         Err(match self.history_blocks_left {
             None => "it has not checked its blocks yet, or is not in touch with the chain".into(),
+            Some(0) if let Some(Unread { blocks: blocks @ 1.., .. }) = self.unread => {
+                format!("it has yet to read {blocks} blocks back from the archives")
+            }
             Some(0) => "its state is not sealed yet".into(),
             Some(blocks) => format!("it lacks {blocks} blocks"),
         })
@@ -165,13 +181,14 @@ impl Report<'_> {
         );
         require(state_copies >= needed, unread)?;
         let scarce = format!(
-            "it holds {scarce_blocks} blocks that fewer than {} other validators keep for as long. If other \
-         nodes that you trust keep them, name two under keepers in config.toml, and restart this node",
+            "it may hold {scarce_blocks} blocks that fewer than {} other validators keep for as long. If other \
+         nodes that you trust keep them, name two under keepers in config.toml, and restart this node. \
+         Those that it lacks or cannot read count too, unless they are under lost_blocks",
             needed.max(2)
         );
         require(scarce_blocks == 0, scarce)?;
         let scarce =
-            format!("it holds {scarce_headers} headers that too few other validators have");
+            format!("it may hold {scarce_headers} headers that too few other validators have");
         require(scarce_headers == 0, scarce)
     }
 
@@ -238,6 +255,7 @@ mod tests {
             quorum_margin: Some(1),
             other_copies: Some(other_copies),
             history_copies: Some(HistoryCopies::default()),
+            unread: Some(Unread::default()),
             ..Report::default()
         }
     }

@@ -75,9 +75,10 @@ async fn round(
         let delete = move |it: &Shared| {
             let gaps = Set::from_iter(it.archive.blocks.gaps(all.clone()));
             let lost = &gaps & &it.copies.declared_lost.lock();
-            safe.leaves_to_keep(without(set_of(all), &lost)).is_empty()
-                && may_go(it, &file)
-                && it.archive.drop_file(file)
+            safe.leaves_to_keep(without(set_of(all), &lost)).is_empty() && may_go(it, &file) && {
+                it.copies.hand_over(safe);
+                it.archive.drop_file(file)
+            }
         };
         if shared.blocking(delete).await {
             tracing::debug!(?heights, "deleted blocks that two places hold");
@@ -110,7 +111,7 @@ fn may_go(shared: &Shared, file: &Heights) -> bool {
 }
 
 /// Those of `heights` that two independent places give back now. `None` if too few are in reach to try.
-pub(crate) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<ReadBack> {
+pub(super) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<ReadBack> {
     let working = shared.offsite.remotes().iter().filter(|it| it.is_marked() && !it.is_failing());
     let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
     let (mut named, began) = (shared.offsite.keepers(), Instant::now());

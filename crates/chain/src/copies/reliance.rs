@@ -1,35 +1,29 @@
-//! A validator that has just been replaced relies on others' copies of what it lacks. Those may have rotted
-//! unnoticed, so they are read back before the next machine may go.
+//! What this node relies on others for, and what it asks them to read.
 
+use kestrel_gates::Reliance;
 use tokio::time::Instant;
 
-use crate::params::{RELIANCE_LASTS, SURVEY_PERIOD};
+use crate::params::RELIANCE_LASTS;
 
-/// What a peer is to read back from its disk.
+/// What a node is to read back from its disk.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Request {
     pub(crate) state: bool,
     pub(crate) archive: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Reliance {
-    #[default]
-    Unasked,
-    Awaited {
-        since: Instant,
-        asked: Instant,
-        parts: Request,
-    },
-    /// The replacement has ended, and what this process lacks later is no sign of another.
-    Over,
+pub(crate) struct Evidence {
+    pub(crate) reliance: Reliance,
+    /// Whether the node fetches old blocks.
+    pub(crate) fetches: bool,
+    /// As last said.
+    pub(crate) has_state: bool,
+    /// When somebody last waited for the readings.
+    pub(crate) asked: Option<Instant>,
 }
 
-impl Reliance {
-    /// What the other validators are to read, and since when. A small lack is fetched before that begins.
-    pub(crate) fn wanted(self) -> Option<(Request, Instant)> {
-        let Self::Awaited { since, asked, parts } = self else { return None };
-        (since.elapsed() >= SURVEY_PERIOD && asked.elapsed() < RELIANCE_LASTS)
-            .then_some((parts, since))
+impl Evidence {
+    pub(crate) fn is_asked_for(&self) -> bool {
+        self.asked.is_some_and(|at| at.elapsed() < RELIANCE_LASTS)
     }
 }

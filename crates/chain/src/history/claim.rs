@@ -4,16 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_gates::{
-    Intent,
-    copies::{Claim, LastReading, Set, without},
+    Intent, Parts,
+    copies::{Claim, LastReading, Set},
 };
 use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer, ServiceId};
 use tokio::time::Instant;
 
-use super::own::handovers_from;
+use super::own;
 use crate::{
-    archive::{Heights, Shelf},
+    archive::Heights,
     copies::reliance::Request,
     framing::{Malformed, Reader, Writer},
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
@@ -47,14 +47,10 @@ pub(crate) struct Kept {
 
 impl Kept {
     pub(crate) fn own(shared: &Shared) -> Self {
-        let (copies, archive, tip) = (&shared.copies, &shared.archive, shared.height());
-        let confirmed = |shelf: &Shelf, from| shelf.inventory().confirmed(from..=tip);
-        let first = handovers_from(shared);
-        let headers = &confirmed(&archive.headers, first) | &confirmed(&archive.blocks, first);
-        let blocks = confirmed(&archive.blocks, shared.floor());
-        let unproven = shared.unproven(&(1..=tip));
-        let [blocks, headers] = [blocks, headers]
-            .map(|held| without(held, &unproven).into_iter().rev().take(MAX_RANGES).collect());
+        let copies = &shared.copies;
+        let Parts { blocks, headers, .. } = own::confirmed(shared);
+        let [blocks, headers] =
+            [blocks, headers].map(|held| held.into_iter().rev().take(MAX_RANGES).collect());
         let ms = |began: Option<Instant>| {
             began.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64 + 1)
         };
@@ -144,12 +140,8 @@ fn with_the_newest(ranges: &[Heights], tip: u64) -> Set {
 pub(crate) fn register(shared: &Arc<Shared>) {
     let holder = shared.clone();
     shared.network.register(KEPT, move |_, _, request: Bytes| {
-        let readings = [&holder.copies.state_readings, &holder.copies.archive_readings];
-        readings
-            .iter()
-            .zip(request)
-            .filter(|(_, flag)| *flag == 1)
-            .for_each(|(it, _)| it.request());
+        let [state, archive] = [0, 1].map(|at| request.get(at) == Some(&1));
+        holder.copies.read_own_disk(Request { state, archive });
         std::future::ready(Kept::own(&holder).encode())
     });
 }

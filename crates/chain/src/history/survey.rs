@@ -14,7 +14,7 @@ use kestrel_net::Peer;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{claim, held::held, kept, lacking, own};
+use super::{claim, evidence, held::held, kept, lacking, own};
 use crate::{
     copies::reliance::Request,
     params::{
@@ -32,7 +32,7 @@ async fn refresh(shared: &Arc<Shared>) {
     let is_awaited = || {
         let lacking = lacking(shared, &kept(shared));
         lacking.is_some_and(|lacking| !shared.copies.offers.lock().knows_of(&lacking))
-            || shared.copies.awaits_claims()
+            || awaits_claims(shared)
     };
     let mut tries = 0;
     loop {
@@ -61,6 +61,13 @@ async fn refresh(shared: &Arc<Shared>) {
             sleep(BACKFILL_RETRY.start).await;
         }
     }
+}
+
+/// Whether somebody waits for what all other validators say.
+fn awaits_claims(shared: &Shared) -> bool {
+    let wanted = evidence::wanted(shared);
+    shared.copies.is_at_a_gate()
+        || shared.copies.wipe_since().or(wanted.state).or(wanted.archive).is_some()
 }
 
 /// Asks a few further addresses at a time, and learns of more from each.
@@ -98,7 +105,7 @@ fn whom_to_ask(shared: &Shared) -> HashSet<Peer> {
     let near = shared.peers().into_iter().filter(|info| info.connected || info.validator);
     let mut peers = HashSet::from_iter(near.map(|info| info.peer));
     peers.extend(shared.copies.keepers.lock().iter().cloned());
-    if shared.copies.awaits_claims() {
+    if awaits_claims(shared) {
         let lineage = shared.lineage();
         let others = lineage.latest().iter().filter(|it| it.mesh_key != shared.key.mesh_key());
         peers.extend(others.filter_map(address));
@@ -131,14 +138,16 @@ pub(super) async fn ask_all(shared: &Shared) -> Offers<Peer> {
 async fn ask_fully(shared: &Shared, peer: &Peer) {
     let (offers, since) = (&shared.copies.offers, shared.copies.wipe_since());
     let last = offers.lock().by_peer.get(peer).and_then(|offer| offer.claim.clone());
-    let (relied_on, since_asked) = shared.copies.reliance.lock().wanted().unzip();
-    let relied_on = relied_on.unwrap_or_default();
-    let since = |is_relied_on: bool| since.max(since_asked.filter(|_| is_relied_on));
+    let relied_on = evidence::wanted(shared);
     let wanted = last.map_or_else(Default::default, |it| {
-        let may_count = it.is_validator || it.is_named;
+        let for_a_wipe = since.filter(|_| it.is_validator || it.is_named);
+        let for_a_lack =
+            relied_on.archive.filter(|_| it.is_validator || relied_on.counts_followers);
         Request {
-            state: it.is_validator && it.has_state && it.state_read.is_due(since(relied_on.state)),
-            archive: may_count && it.archive_read.is_due(since(relied_on.archive)),
+            state: it.is_validator
+                && it.has_state
+                && it.state_read.is_due(since.max(relied_on.state)),
+            archive: it.archive_read.is_due(for_a_wipe.max(for_a_lack)),
         }
     });
     let ((), claim) =

@@ -140,6 +140,20 @@ async fn the_headers_of_blocks_that_are_declared_lost_are_still_needed_while_a_v
     joiner.chain.declare_lost(1..=10);
     eventually(async || shortfall(&joiner) == Some(HistoryCopies::default())).await;
     let _holder = world.start_full(0).await;
-    let headers = HistoryCopies { scarce_headers_left: 10, ..HistoryCopies::default() };
-    eventually(async || shortfall(&joiner) == Some(headers)).await;
+    let wanted =
+        HistoryCopies { scarce_headers_left: 10, scarce_blocks_left: 10, ..<_>::default() };
+    eventually(async || shortfall(&joiner) == Some(wanted)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_are_declared_lost_are_needed_again_once_a_peer_offers_them() {
+    let mut world = World::new();
+    world.grow(40);
+    let _others = validators_without(&mut world, 0..4, |it| it <= 10).await;
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.chain.declare_lost(1..=10);
+    let blocks_left = || shortfall(&joiner).map(|it| it.scarce_blocks_left);
+    eventually(async || blocks_left() == Some(0)).await;
+    let _holder = world.start_full(FOLLOWER + 1).await;
+    eventually(async || blocks_left() == Some(10)).await;
 }

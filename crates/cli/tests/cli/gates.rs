@@ -37,7 +37,7 @@ fn drop_old_blocks(fleet: &mut Fleet, nodes: Range<u16>) {
 
 /// On a busy machine a wait may end for another reason at first. It must never succeed.
 #[track_caller]
-fn assert_refuses(fleet: &Fleet, node: u16, gate: &str, reason: &str) {
+pub fn assert_refuses(fleet: &Fleet, node: u16, gate: &str, reason: &str) {
     let wait = format!("wait --for {gate} --timeout 15s --home {}", home(node));
     eventually(|| {
         let output = fleet.shell.output(&wait);
@@ -173,7 +173,7 @@ fn a_node_does_not_say_complete_over_rot_that_it_has_not_read() {
     assert!(fleet.status(0)["complete"] == false, "it says that it is complete");
 }
 
-fn rot(fleet: &Fleet, node: u16) {
+pub fn rot(fleet: &Fleet, node: u16) {
     let files = fs::read_dir(fleet.shell.path(&format!("{}/data/state", home(node)))).unwrap();
     let files = files.map(|file| file.unwrap().path());
     let runs = files.filter(|path| path.extension().is_some_and(|it| it == "run"));
@@ -270,6 +270,19 @@ fn a_wait_takes_no_other_node_at_the_address_of_its_home_for_its_own() {
         fleet.shell.fails(&format!("wait --height 1 --timeout 0s --home {home}"), reason);
         fleet.shell.fails(&format!("validator promote --home {home}"), reason);
     }
+}
+
+#[test]
+fn a_wait_knows_the_node_of_its_home_also_if_the_key_is_encrypted() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300");
+    fleet.shell.write("passphrase", "open sesame");
+    fleet.shell.variables = vec![("KESTREL_PASSPHRASE_FILE", "passphrase".into())];
+    [0, 3].into_iter().for_each(|it| _ = fleet.shell.ok(&format!("encrypt {}/node.key", home(it))));
+    fleet.start(0..3);
+    fleet.shell.variables.clear();
+    fleet.wait(0, "--height 1");
+    fleet.shell.write("net/node3/config.toml", fleet.shell.read("net/node0/config.toml"));
+    fleet.shell.fails("wait --height 1 --timeout 0s --home net/node3", "another key");
 }
 
 #[test]

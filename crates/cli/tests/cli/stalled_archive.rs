@@ -119,3 +119,38 @@ fn a_stop_for_the_nodes_own_error_gives_up_on_a_sync_that_hangs() {
     assert_eq!(node.wait().code(), Some(1));
     assert!(shell.read("net/node0.log").lines().last().unwrap().contains("is full"));
 }
+
+/// Its tip stops with its disk, so only the headers that it goes on verifying show how far behind it is.
+#[test]
+fn a_validator_whose_disk_hangs_is_no_copy_of_the_state_and_takes_no_transfers() {
+    const HUNG_SYNCS: &str = r#"
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fdatasync(int file) {
+            char link[32], path[4096] = "";
+            snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+            int is_hit = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/chain/");
+            for (int waits = 0; waits < 3000 && is_hit && !access("hang", F_OK); waits++) usleep(100000);
+            return syscall(SYS_fdatasync, file);
+        }"#;
+    let mut shell = Shell::with_testnet("");
+    let hung = start_with(&mut shell, HUNG_SYNCS, &home(0), "");
+    let _others = [1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    let copies_are = |copies| shell.await_status(&home(1), |it| it["other_copies"] == copies);
+    let is_refused = || {
+        let batch = "Content-Type: application/octet-stream\r\n";
+        shell.text_with(0, "POST", "/v1/transfers", batch).1.contains("no way to a leader")
+    };
+    copies_are(3);
+    shell.write("hang", "");
+    copies_are(2);
+    shell.await_status(&home(0), |it| it["voting"] == false && it["lag"].as_u64() > Some(30));
+    assert!(is_refused());
+
+    fs::remove_file(shell.path("hang")).unwrap();
+    copies_are(3);
+    eventually(|| !is_refused());
+    drop(hung);
+}

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_gates::{FirstVote, HistoryCopies, Report};
+use kestrel_gates::{FirstVote, HistoryCopies, Report, Unread};
 use kestrel_ledger::{ChainId, Fees, MeshKey, Switch};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
@@ -104,6 +104,10 @@ pub struct Status {
     /// How many of the blocks that it is set to keep are scarce or lost. Null until it has asked its peers,
     /// and while it is out of touch.
     pub history_copies: Option<HistoryCopies>,
+    /// What has yet to be read back before it passes `/health/ready`. Null until it has counted its blocks, and
+    /// while it is out of touch.
+    #[serde(default)]
+    pub unread: Option<Unread>,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.
@@ -177,6 +181,7 @@ impl Status {
             keeps_all_blocks: self.keeps_all_blocks,
             history_blocks_left: self.history_blocks_left,
             history_copies: self.history_copies,
+            unread: self.unread,
             other_copies: self.other_copies,
             max_faulty: self.max_faulty,
             quorum_margin: self.quorum_margin,

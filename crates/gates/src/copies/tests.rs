@@ -7,7 +7,7 @@ type Offers = super::Offers<u16>;
 
 /// A follower's, beside seven validators.
 fn rule() -> Rule {
-    Rule { faults: 2, is_validator: false, now: Instant::now(), read_since: None }
+    Rule { faults: 2, is_validator: false, now: Instant::now() }
 }
 
 /// Keys under 7 are validators'.
@@ -47,6 +47,11 @@ fn named_keepers(keys: &[u8]) -> Offers {
 
 fn spare(offers: Offers, rule: Rule) -> Set {
     offers.count(rule).spare_blocks()
+}
+
+fn after_wipe(offers: &Offers, since: Instant, rule: Rule) -> crate::CheckedCopies {
+    let at_stake = Parts { blocks: Set::from([1..=40]), ..Parts::default() };
+    offers.read_since(since, rule).after_wipe(at_stake, None, &[])
 }
 
 #[test]
@@ -92,8 +97,8 @@ fn a_wipe_counts_only_recent_claims_of_disks_that_were_read_during_the_wait() {
         ..claim(key, [1..=40])
     }));
     let counts = |since, now| {
-        let count = offers.count(Rule { read_since: Some(since), now, ..rule });
-        (count.state_copies(), size(&count.spare_blocks()))
+        let left = after_wipe(&offers, since, Rule { now, ..rule });
+        (left.state_copies, 40 - left.scarce_blocks)
     };
     assert_eq!(counts(rule.now, rule.now), (3, 40));
     assert_eq!(counts(rule.now + second, rule.now), (0, 0));
@@ -113,8 +118,7 @@ fn named_keepers_count_only_in_twos_and_only_once_they_have_read_their_disks() {
     let rule = Rule { is_validator: true, ..rule() };
     assert!(spare(offers([0, 1, 7, 8].map(named)), rule).is_empty());
     assert_eq!(spare(named_keepers(&[8, 9]), rule), Set::from([1..=40]));
-    let unread = Rule { read_since: Some(rule.now), ..rule };
-    assert!(spare(named_keepers(&[8, 9]), unread).is_empty());
+    assert_eq!(after_wipe(&named_keepers(&[8, 9]), rule.now, rule).scarce_blocks, 40);
 }
 
 #[test]

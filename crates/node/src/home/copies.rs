@@ -5,13 +5,15 @@
 
 use std::{
     collections::HashSet,
-    fs::{self, File},
+    fs::File,
     io::{self, ErrorKind},
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
 };
 
-use super::{Home, HomeError, names::list, origin};
+use kestrel_gates::StateOrigin;
+
+use super::{Home, HomeError, names::list, origin, state_origin::has_contents};
 
 impl Home {
     /// A job that syncs each file system with a state, blocks or a checkpoint of this home. Run it
@@ -20,11 +22,9 @@ impl Home {
     pub(crate) fn sync_copies(&self) -> impl FnOnce() -> Result<(), HomeError> + Send + use<> {
         let checkpoint = self.config.chain.checkpoint.as_ref().map(|file| self.path.join(file));
         let (state, chain) = (self.state_dir(), self.chain_dir());
-        // A copy has its own file of that name, or has just been given one.
-        let state_name = state.join(format!("{}.chain", self.genesis.chain_id()));
         let is_new = |file: &Path| !origin::was_there_at_last_start(file, &chain);
         let mut paths =
-            Vec::from_iter((is_new(&state_name) && has_contents(&state)).then_some(state));
+            Vec::from_iter((self.state_origin() == StateOrigin::Copied).then_some(state));
         paths.extend((is_new(&chain) && has_contents(&chain)).then(|| chain.clone()));
         paths.extend(checkpoint.filter(|file| is_new(file)));
         move || {
@@ -73,10 +73,4 @@ fn write_again(path: &Path) -> io::Result<()> {
         place += length as u64;
     }
     Ok(())
-}
-
-/// A new home has only empty marks.
-fn has_contents(folder: &Path) -> bool {
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.any(|entry| entry.metadata().map_or(true, |it| it.len() > 0))
 }

@@ -31,6 +31,7 @@ const IN_CHAIN: &[&str] = &[
     r"[0-9]{10,}\.((blocks|headers)-v[0-9]+|(headers-)?damaged[0-9]+)|handovers(-copy)?-v[0-9]+",
     r"checkpoint(\.json|-copy2?)|needs-protocol-[0-9]+|safety-violation-[-0-9a-f]+",
     "voted|blank|newcomer|no-block-yet|wiped|undecided|waymarks-v[0-9]+|turn-to-(stop|wipe)-[0-9]+",
+    "readings-v[0-9]+",
     r"disputed-v1|checkpoint\.new|[0-9]{10,}\.new",
 ];
 const IN_CONSENSUS: &[&str] = &[

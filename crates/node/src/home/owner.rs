@@ -142,3 +142,9 @@ fn others(folder: &Path, own: &MeshKey) -> io::Result<Vec<PathBuf>> {
 pub(super) fn named_key(file: &Path) -> Option<MeshKey> {
     file.file_name()?.to_str()?.strip_prefix(OWNER)?.parse().ok()
 }
+
+/// Whether the last start of `home` was with this `key`. That shows without the key's file or its passphrase.
+pub fn has_started_with(home: &Path, key: &MeshKey) -> bool {
+    super::data_folders(&home.join(super::DATA_DIR))
+        .any(|it| it.join(format!("{OWNER}{key}")).exists())
+}

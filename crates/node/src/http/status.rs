@@ -6,14 +6,16 @@ use std::{
 };
 
 use axum::{Json, extract::State};
-use kestrel_client::{ApiError, Overview, Peer, Status};
+use kestrel_client::{ApiError, Overview, Peer, Status, schema};
 use kestrel_net::Build;
 use kestrel_work::blocking;
+use serde::Deserialize;
 use tracing::info;
+use utoipa::IntoParams;
 
 use super::{
     Api,
-    reply::{Refusal, Reply},
+    reply::{Query, Refusal, Reply},
     sender::Sender,
 };
 use crate::{governance, params::BLOCK_TIME};
@@ -64,14 +66,18 @@ impl Api {
             status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
             status.keeps_all_blocks = node.chain.keeps_all_blocks();
             status.history_copies = node.chain.history_copies(!status.fill_off);
+            status.unread = node.chain.unread(status.complete);
             let is_declared = |left| left == 0 || node.chain.lacks_only_lost_blocks();
             status.durable &= status.history_blocks_left.is_some_and(is_declared);
+            status.durable &= status.unread.is_some_and(|it| it.blocks == 0);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let estimate = estimate.filter(|_| !status.complete && !status.fill_off);
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
             status.fill_seconds_left = estimate.map(|it| it.seconds_left);
-            status.do_not_replace_next =
-                status.report().lacks_nothing_scarce().err().filter(|_| status.voting);
+            let report = status.report();
+            let verdict =
+                report.lacks_nothing_scarce().and_then(|()| report.lacks_nothing_unread());
+            status.do_not_replace_next = verdict.err().filter(|_| status.voting);
         }
         let (held, build) = (self.0.mempool.counts(), Build::this());
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -142,24 +148,42 @@ pub(super) async fn serving(State(api): State<Api>) -> Reply<&'static str> {
 
 /// Whether the node answers queries, and a rolling replacement may go on to the next machine.
 ///
-/// A validator must have voted, and the node must hold whatever it does not know to be plentiful.
+/// A validator must have voted, and the node must hold whatever has not been read back from enough other disks
+/// since it began to lack that. Asking starts those readings.
 #[utoipa::path(get, path = "/health/ready", responses(
     (status = 200, description = "It is so", body = String),
     (status = 503, description = "Why not", body = ApiError),
 ))]
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
     let (chain, status) = (&api.node()?.chain, api.status());
-    let is_read =
-        |()| status.report().copies_are_read(|| chain.relies_on_unread_copies(status.complete));
-    status.report().ready().and_then(is_read).map(|()| "ready\n").map_err(Refusal::not_yet)
+    if status.report().seems_ready().is_ok() {
+        chain.ask_for_readings();
+    }
+    status.report().ready().map(|()| "ready\n").map_err(Refusal::not_yet)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Reading {
+    /// For how long the asker has been waiting. The node must have read its disk back in that time, and does so
+    /// while it is asked.
+    #[param(value_type = Option<schema::Number>)]
+    waited_ms: Option<u64>,
 }
 
 /// Whether the node holds a sealed copy of the whole state, the blocks above it, and its history.
-#[utoipa::path(get, path = "/health/durable", responses(
+#[utoipa::path(get, path = "/health/durable", params(Reading), responses(
     (status = 200, description = "It does", body = String),
+    (status = 400, description = "A bad query string", body = ApiError),
     (status = 503, description = "What it lacks", body = ApiError),
 ))]
-pub(super) async fn durable(State(api): State<Api>) -> Reply<&'static str> {
-    api.node()?;
-    api.status().report().durable().map(|()| "durable\n").map_err(Refusal::not_yet)
+pub(super) async fn durable(
+    State(api): State<Api>,
+    Query(Reading { waited_ms }): Query<Reading>,
+) -> Reply<&'static str> {
+    let chain = &api.node()?.chain;
+    // Before the status, which then shows all that the reading has met.
+    let is_read = waited_ms.is_none_or(|it| chain.has_read_its_disk(Duration::from_millis(it)));
+    api.status().report().durable().map_err(Refusal::not_yet)?;
+    is_read.then_some("durable\n").ok_or_else(|| Refusal::not_yet("it is reading its disk back"))
 }
