@@ -21,3 +21,4 @@
 - [Replacing governors and validators' keys](replacing-keys.md). Replacing the governors, who approve changes of the validator set, is one numbered change, and so is replacing a validator's key (`cbc83d3`).
 - [Finding a transfer after a restart](transfer-index.md). A node indexes the transfers of its newest 3,600 final blocks (`indexed_blocks`) in files that never change, at 8 bytes a transfer.
 - [A trusting period](trusting-period.md). Nodes and clients refuse a validator set if it was last known to be in office longer ago than the trusting period.
+- [An archive is known by what it lies on, and an object by its name](what-an-archive-is-and-has.md). Two archives are one copy if they share a resolved address, a file system, a disk or a pool.

@@ -6,6 +6,7 @@
 
 - [Attacking the fixes to payments, searches and serving](attacking-the-mends.md). A `kestrel send` that is resumed or retried must name its payment, by its id or by a file of its own.
 - [A watch resumes after a hash, and old books are counted anew](books-across-a-refounding.md). On a chain that continues another, a watch that begins above height 1 must name the hash of the block before, or the chain's id.
+- [Cancelling is a part of the paying machine](cancelling-in-the-machine.md). The state machine now knows when it cancels, so all three clients replay the same transcripts of that.
 - [Clients that get past bad nodes](client-failover.md). Both client libraries rank their nodes by one number, the time at which each node's penalty ends.
 - [Clients send their time, so that a node notices a hidden pause](clients-send-their-time.md). A node polls before it answers if a client's clock, or its own wall clock, has gained over 2 s on the clock of its leases.
 - [Successors that are derived from the lost payment](derived-successors.md). When a payment of `--once` loses its nonce, its successor is signed with the next nonce and a signature derived from the lost one, so copies of the file pay once wherever they run.

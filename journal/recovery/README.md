@@ -10,6 +10,7 @@
 - [Mending after a short outage](mending.md). A node that was away jumps: it takes the newest root without executing the missed blocks.
 - [One chain id, one history](one-chain-id-one-history.md). To go back to a backup founds a new chain, with a new id, and `--abandon-above` is gone.
 - [One way to recover: dated pieces, rolled forward](one-way-to-recover.md). A hole that no peer can fill is rebuilt from the newest dated pieces on any disk, plus the later blocks.
+- [A listing says where to fetch, and only a reading lets a copy go](only-a-reading-lets-go.md). Each node dates what it loses.
 - [A gate passes only on positive evidence](positive-evidence.md). `/health/ready` and `kestrel wait` count a copy only if its holder has said so itself, lately, of data that it has verified, synced and is set to keep.
 - [Recovery in the node: no restart, no census, no mark](recovery-in-the-node.md). The node leaves holes, jumps and the keeping of blocks to one repair.
 - [Replacing machines is safe by default](replacing-machines.md). A blank validator holds its first vote while the state is scarce, and `/health/ready` fails while a node lacks something scarce that it can get.

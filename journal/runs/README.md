@@ -50,7 +50,7 @@
 - [2,000 new seeds of the simulator, and what it cannot see](simulated-seeds.md). Outcome.
 - [The arithmetic of a machine for the real size](sizing.md). What a validator needs for 1.5 billion accounts, worked out from the runs up to `385e602`.
 - [Statements, the operators' port and an upgrade, on real processes](statements-operators-and-upgrades.md). No page, stream or total had a wrong row or sum, and no spare request paid twice.
-- [The targets on one machine, at `ff1869b5`](targets-at-ff1869b5.md). We report duty at the peak as met for these runs, and the throughput as missed.
+- [The targets on one machine, at `ff1869b5`](targets-at-ff1869b5.md). We report duty at the peak as met in 15 joins of 16, and the throughput as missed.
 - [The whole test run after streaming, QUIC and the new mempool](the-gate-after-streaming.md). The last runs of `cargo xtask test` before these changes failed in one fault scenario each.
 - [Thin links, far peers and odd hosts, once more](thin-links-and-odd-hosts.md). At `c8264d46`, a far joiner was on duty within 3.8 s in ten joins, and a paused one within 8.1 s in five.
 - [Upgrades from each earlier build, and the scripts of old bugs](upgrades-and-old-bugs.md). A loaded network of `728ee5cb` upgrades one node at a time while its old clients go on paying, and no old bug has come back.

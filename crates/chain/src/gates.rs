@@ -122,8 +122,9 @@ impl Chain {
         }
         let (mut expected, now) = (self.shared.copies.expected_change.lock(), Instant::now());
         expected.show(change.serial, now);
-        let members = change.action.newcomer().map(|it| &it.validator).into_iter();
-        let newcomers = members.chain(coming.iter()).filter(|it| !set.iter().any(|old| old == *it));
+        let untried = change.action.untried(coming.iter());
+        let newcomers =
+            untried.iter().chain(coming.iter()).filter(|it| !set.iter().any(|old| old == *it));
         Expectation {
             newcomers: newcomers.cloned().collect(),
             awaits_earlier: coming.serial() < change.serial,

@@ -4,16 +4,22 @@
 
 ## Entries
 
+- [A refounding confirmed a payment of an abandoned block](bug-abandoned-payment-confirmed.md). A saved outcome was believed if its height was kept, although the kept block was another.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
 - [A balancer that takes turns kept an old block from being verified](bug-balancer-in-step-with-a-client.md). Behind a round-robin nginx with one cut-off node, no block of a retired set was ever verified, so `send` never ended and its key stayed locked.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
 - [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
+- [A cancel printed a payroll's results under the wrong lines](bug-cancel-numbered-a-payrolls-rows.md). The key's folder now saves a payroll's lines, and `cancel` prints those, or an empty cell where it does not know.
 - [A cancel that a refounding had voided was still vouched for](bug-cancel-that-a-refounding-voided.md). On a new chain that lacks a cancel's block, `kestrel cancel` now cancels again, and until then `send` says that the payment is open.
+- [`cancel NAME` succeeded for an older payment, and the open one was paid](bug-cancel-took-an-older-payment-of-the-name.md). A cancel now refuses a name that several payments have, with exit code 2, and lists a file for each.
+- [Cancelling a stuck payroll got most of its rows paid](bug-cancel-woke-a-stuck-payroll.md). The first cancel closed the gap before the parked rows, and those then beat the later cancels.
 - [Chromium kept a `gone` for ever](bug-chromium-kept-a-gone.md). One 410 from a pruned node answered every later request for that block, from the cache.
 - [Amounts with one meaning were refused](bug-clear-amounts-were-refused.md). Payrolls and genesis files refused `750.0`, `1 507` and `7.50E+02`.
 - [Clients shared one part of the limits behind nginx](bug-clients-shared-a-part-behind-nginx.md). Addresses that differ only in the first byte counted as one, as did all of IPv6.
+- [A copy paid a payroll whose cancel had succeeded](bug-copy-paid-a-cancelled-payroll.md). A copy of the payroll's file signed its next successors before it had seen the cancel.
+- [A copy paid after a refounding had voided its cancel](bug-copy-paid-after-a-voided-cancel.md). A payment is now made anew on a new chain only with `--carry-over`.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
 - [A customer named `constructor` stopped the exchange's program](bug-customer-named-constructor.md). The program in `docs/exchange.md` crashed at that customer's first deposit, and again at each restart.
 - [A node that was cut off called a final transfer pending](bug-cut-off-node-said-pending.md). `pending` and `parked` were said without knowing the newest blocks.
@@ -26,6 +32,7 @@
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.
 - [The TypeScript client did not report a node that hung, or a liar behind it](bug-faults-that-went-untold.md). When a later node answered first, `onFault` heard nothing of the others.
 - [An earlier build refused the files of `kestrel send`](bug-files-after-a-rollback.md). The build of `59d6e77` failed with `unknown field` on a payment's file that this build wrote.
+- [A cancel that had returned ended the key's next payment](bug-finished-cancel-ended-the-next-payment.md). If its target lapsed first, `cancel` succeeded and left its own bundle with the node.
 - [A command ended if its first request failed](bug-first-request-not-retried.md). Behind a balancer with one dead node, some commands gave up at once.
 - [Large reads and payrolls never got through a slow link](bug-fixed-sizes-on-a-slow-link.md). Each retry was as large as the request that had timed out.
 - [A retired set could forge a deposit at any height](bug-forged-deposit.md). A quorum of retired keys could make both clients believe a made-up block of any height.
@@ -35,6 +42,7 @@
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
 - [A halt on a set's last block hid all payments](bug-halt-at-a-handover.md). `transfer --home` and `balance --stale` failed while the next set had signed no block.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
+- [The hint of `receipt --renew` emptied the receipt](bug-hint-emptied-a-receipt.md). On a terminal, `kestrel receipt` now suggests a file name that does not exist.
 - [Honest nodes were blamed for a wrong clock](bug-honest-nodes-blamed-for-a-clock.md). `onFault` named every node whenever the newest block's time was 30 s off.
 - [A huge body got a broken pipe, and no 413](bug-huge-body-broke-the-pipe.md). A client that sends its whole request before it reads never saw why it was refused.
 - [Cut amounts were paid beside a column named `PayDate`](bug-joined-column-names.md). Under `Address,DueDate,Amount`, a row with `1,500` and no date was paid 500.
@@ -43,17 +51,23 @@
 - [`send` could not lock a key on NFS](bug-key-on-nfs-could-not-be-locked.md). If a key's lock is refused because the file is only open for reading, `send` opens it for appending and locks that.
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
+- [A shared account's steps succeeded next month, and paid nothing](bug-last-months-file-passed-for-this-months.md). `send --out` now exits with 4 if its file is already there and the nonce in it is used.
 - [Two limits on queries went to whoever came first](bug-limits-on-queries-by-arrival.md). One address could take all 256 fetches for batches, or all room for unstored paths.
 - [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.
+- [A list of balances kept a part that retired keys had signed](bug-list-kept-a-forged-part.md). All three clients now read a list again if they learn of a new validator set while they read it.
 - [A long list outlasted its height](bug-list-outlasted-its-height.md). `accounts` ended in `gone` if it took longer than nodes keep a state.
+- [A name paid twice, since the lock was not the folder's own](bug-lock-lay-beside-the-folder.md). The lock of a folder of payments now lies inside it, and a command that cannot take it writes nothing there.
 - [A very long `timeoutMs` ended every call at once](bug-long-timeout-ended-at-once.md). Timers overflow at 2^31 ms.
 - [TypeScript left paid payments open behind nginx](bug-lookup-and-block-took-turns.md). Beside a cut-off node behind one URL, `send` timed out, or called the URL a liar.
 - [Lookups that waited for headers held their turns](bug-lookups-held-their-turns.md). Four lookups of old transfers stalled their address's other long requests for 5 s.
+- [A paid name paid again after its account was declared lost](bug-lost-account-paid-again.md). The payer took the sender's first nonce on the new chain as proof of what the old one had paid, but a lost account begins again at 0.
+- [A key that had lost its folder paid its names again](bug-lost-folder-paid-its-names-again.md). `send --name` now exits with 4 if its folder was begun after the key's first payment, until the owner gives `--new-folder` once.
 - [A payment that had lost its nonce stayed "may or may not be paid"](bug-lost-payment-stayed-in-doubt.md). On nodes that drop old blocks, `send --once FILE` could fail for good after a copy of the key took its nonce.
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
 - [Many calls at once timed out behind the shipped nginx](bug-many-calls-through-nginx.md). The TypeScript client opened hundreds of connections where the proxy allows 16 requests.
 - [Reads for many coming heights crowded out a payment](bug-many-heights-crowded-a-payment.md). Through nginx, 250 calls that each waited for another height made a `send` beside them time out.
 - [One new address could stop all of an exchange's credits](bug-new-address-stopped-all-credits.md). The guide's program now goes on if a new address's earlier deposits are in dropped blocks, and keeps watching an address that leaves its file.
+- [On NFS, a retry paid a name again](bug-nfs-remembered-that-a-name-was-free.md). The payer opens a file's folder before each lookup in it, which makes NFS forget what it has cached.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
 - [`kestrel send` said that nothing was sent, and left the payment for the next run to send](bug-nothing-was-sent-but-recorded.md). A save of the payment's record could fail after the file had changed.
 - [With a wrong clock, the command asked only the node that was down](bug-old-answer-kept-a-client-on-a-dead-node.md). A true answer that looked old got its node a liar's penalty of 60 s.
@@ -82,10 +96,13 @@
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [Reads held up the same address's batches](bug-reads-held-up-batches.md). Beside 100 readers of long lists, a payroll was never sent.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
+- [A refounding paid a file that had rightly been refused](bug-refounding-paid-a-doubted-file.md). A file of `385e602` that had lost its nonce to an equal payment was refused on its own chain, and made anew on the next.
+- [A payment that had been refused was paid by the key's next command](bug-refused-successor-was-saved-as-open.md). A successor was saved as open although it was never allowed to be sent.
 - [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
 - [One reply made a client take gigabytes](bug-reply-took-gigabytes.md). A reply of 41 MB of nested lists took 2.5 GB to parse.
 - [`--resume` gave the receipt of an equal payment](bug-resume-of-an-equal-payment.md). An error about a payment of `--once` advised `kestrel send --resume ID`, which could call it paid although only an equal payment was.
+- [The manual's loop retried errors that no retry can mend](bug-retry-loop-never-ended.md). A wrong total or a wrong PIN exited with 1, "run it again".
 - [A payment stayed in doubt although the block that used its nonce was kept](bug-rival-beyond-the-newest-blocks.md). Past a dropped block, the clients read only the newest 256.
 - [A saved payroll was sent without the funds for all rows](bug-saved-payroll-sent-without-funds.md). Funds were checked only when rows were signed.
 - [`send` believed retired keys although its own files held their successors](bug-saved-set-was-ignored.md). A command that started from genesis took the founders' word that a payment was final, though the payment had been saved with a later set.
@@ -97,6 +114,7 @@
 - [A slow sender of too large a body lost its 413](bug-slow-sender-lost-its-413.md). The fix for unread bodies shortened the time in which a refused body may still arrive.
 - [Amounts in the new spellings were cut or moved](bug-spelt-amounts-were-cut-or-moved.md). A payroll's `1,500.00` was paid as 500 if its row also lacked a cell.
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
+- [A proxy that had stalled got a burst of dead connections](bug-stalled-proxy-got-a-burst-of-dead-connections.md). In TypeScript, a request that is given up now keeps its place until a later one is answered.
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
@@ -107,6 +125,7 @@
 - [A huge body that no route read still got a broken pipe](bug-unread-body-broke-the-pipe.md). With a wrong content type or an unknown path, the sender of a huge body could not read its refusal.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
+- [No client learnt a change of the set from a block](bug-watch-believed-the-set-whose-last-block-it-gave.md). All three clients now take a handover from any block or account proof that they verify.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
 - [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.

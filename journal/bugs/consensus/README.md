@@ -12,6 +12,7 @@
 - [A process that had halted the chain kept its twin out](bug-cause-of-a-halt-held-its-key.md). A process on the mesh took every halt for the fault of others.
 - [A checkpoint above all blocks that were left kept a chain halted](bug-checkpoint-above-all-blocks.md). Validators whose checkpoint named a set of which no node had a block stayed blank, though their disks were sound.
 - [A new checkpoint made a sound disk count as blank](bug-checkpoint-made-a-disk-blank.md). A validator whose blocks all lay below the set of its checkpoint marked its disk as blank.
+- [A claim of view 2^64 - 1 aborted a joiner](bug-claim-of-the-last-view.md). A guess that saves work added one to a peer's view.
 - [A key that was copied into a new home passed for a newcomer](bug-copied-key-passed-for-a-newcomer.md). The mark of a newcomer vouched for whichever key the home had at its first start.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [A crashed leader was waited for, since it had signed the last certificate](bug-crashed-leader-signed-the-last-certificate.md). When a third crashed, the next view's leader cost 1.5 s although its connection had closed.
@@ -31,6 +32,7 @@
 - [A long halt outlasted the liar, the slow disk or the crashes that had caused it](bug-halt-outlasts-a-liar-or-a-disk.md). A resting chain could wait five minutes, or a hundredth of a longer halt, after any of these causes had ended.
 - [A halt went on for minutes after the congestion that caused it](bug-halt-outlasts-congestion.md). In a long halt each validator pings the others.
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
+- [An image passed for sound after one start under another path or key](bug-image-started-elsewhere.md). Every start takes a disk further, also one that cannot see the mark in memory.
 - [During a halt at an epoch's end, nobody was blocked for invalid pieces](bug-invalid-pieces-excused.md). From the first sight of an epoch's last block, every invalid piece was excused.
 - [A killed start with a wrong key cost a sound disk](bug-killed-start-with-a-wrong-key.md). A key got its disk back only if the other had got as far as naming it.
 - [A lagging leader could stream transfers that no longer applied](bug-lagging-leader-streamed-stale-transfers.md). A leader that could not get one of the blocks above its head drafted as if that block did not exist.
@@ -41,6 +43,8 @@
 - [Leases did not count a suspension](bug-leases-slept-with-the-machine.md). A primary whose machine woke from a suspension still counted on leases that its peers had long let go.
 - [Liars could add tens of thousands of views to a halt](bug-liars-add-views.md). In a model, 99 liars that took turns to wake the others made 58,144 views in a day.
 - [A liar could give tenure to two processes](bug-liars-gave-leases-to-both-twins.md). Tenure lasted on f + 1 leases and began with a quorum, so the two groups needed only one validator in common.
+- [One liar's junk filled every honest disk](bug-liars-junk-filled-the-disks.md). A validator synced each proposed block while it still waited to see whether the block had a parent.
+- [Loading the first state vouched for a founder](bug-loaded-state-vouched-for-a-founder.md). `init --accounts-file` and `db refound BACKUP` set the mark in memory, so founders that had lost their homes could begin a second history by repeating their setup.
 - [Views without finality used up files, disk and memory](bug-long-halt-exhausts-files.md). In a long halt, validators rest at every eighth view for up to five minutes, or longer after eight hours, until one of them connects or can vote again.
 - [A chain that had been halted for ten minutes did not start again](bug-long-halt-never-ends.md). A validator asks each peer for at most 16 old certificates a second, and does not pass them on.
 - [Lost votes were excused by a tip that was only in memory](bug-lost-votes-excused-by-a-tip-in-memory.md). A start overlooks the loss of a final view's votes only once the archive has synced the tip that shows that view to be final.
@@ -48,10 +52,12 @@
 - [Old data passed once its successor was deleted](bug-old-data-moved-back.md). Data that was moved back, or copied before its first start, had nothing to be compared with.
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
+- [Other folders in the home marked a sound disk as lost, or hung the start](bug-other-folders-in-the-home.md). Each start looked for a higher stamp in every entry of the home, and took any error for a copy.
 - [A snapshot that lacked one vote passed after a power cut](bug-power-cut-undid-the-note.md). A vote left before its note was synced.
 - [A founder that restarted before the first block gave a second lease](bug-restarted-founder-forgot-its-lease.md). Every process that found a chain without a block took itself to owe no lease.
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
+- [One flipped bit on each voter's disk halted the chain for good](bug-rot-in-a-voted-block.md). A notarized block had one copy on each voter, and any damage made that copy worthless.
 - [After three failovers at once, nothing said why the chain stood](bug-silent-halt-after-failovers.md). The halt was right, but the warning by which the runbook finds its recipe never came.
 - [Bug: the first block of an epoch was dropped before its proposal](bug-slices-dropped-before-their-epoch.md). A relay keeps the slices of a coming epoch, whether or not anything holds them.
 - [A slow disk under the home slowed the chain in silence](bug-slow-home-unwarned.md). Since votes wait for their note, the home's disk matters too, and nothing timed it.
@@ -63,6 +69,7 @@
 - [Marks that stood still, and an image that its own term deposed](bug-stale-marks-and-images.md). A mark that may have stood still puts the disk in doubt, even with `trust_disk`.
 - [On NFS, `chown` passed for a copy, and a copy for the original](bug-stamps-on-nfs.md). NFS may show neither birth times nor generations.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
+- [One start before the disks were mounted ended the chain](bug-start-before-the-mount.md). A run that signed nothing made the true disks count as lost, for good.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
 - [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.

@@ -13,8 +13,10 @@
 - [Junk from hundreds of addresses, or from a client's own, delays it](bug-junk-from-many-addresses.md). Open, against P42.
 - [One stranger's junk kept the room for adoption tiny for every peer](bug-junk-shrank-every-peers-room.md). For one fee an hour, a stranger could hold a follower that depends on a node to 64 transfers in each pass.
 - [One stranger's junk kept saved payments from being settled](bug-junk-used-everyones-allowance.md). The allowance for batches that fail the mempool's sample went to whoever came first.
+- [Bundles that lapsed together froze a node](bug-lapsing-bundles-froze-a-node.md). Entries now leave the outbox together, and each sender is lined up once.
 - [A sender's later nonces kept its next one out](bug-later-nonces-shut-out-the-next.md). Transfers that were sent highest nonce first, again and again, never became final.
 - [A sender's next nonce evicted transfers that had been accepted](bug-next-nonce-evicted-accepted-transfers.md). In a full pool, or past twice a sender's bound, queued transfers gave way to their sender's next nonce, against P98.
+- [A validator's own block confirmed its fast clock](bug-one-fast-clock-rejected-payments.md). The mempool now ends a deadline only by its own clock and the newest blocks of two different leaders.
 - [A paid transfer was later called `dropped`](bug-paid-transfer-called-dropped.md). The note that a transfer was evicted outlived the note that it was final.
 - [A later equal payment replaced one that was parked](bug-parked-payment-replaced.md). A parked transfer now keeps its signature if an equal one is sent to the same node.
 - [Clients that resent kept the chain below its load](bug-resending-sustains-a-backlog.md). Behind a backlog, a node looks at only 4,096 more transfers a second, and refuses the rest with 429 before it hashes them.

@@ -53,6 +53,7 @@
 - [The runbook's check of the history passed on a backup](bug-history-check-passed-on-a-backup.md). "See that the history is safe" passed on nodes that had dropped nearly every block.
 - [`init --key --host` advertised a port on which it did not listen](bug-init-advertised-the-wrong-port.md). The founder's ports are now chosen before the advertised address is made.
 - [A founder's home could lack its accounts](bug-init-cut-short.md). `kestrel init` now writes `config.toml` last, once the accounts are in place and synced.
+- [`init --if-missing` deleted the only copy of a node key](bug-init-deleted-the-only-key.md). `init --if-missing --key` now builds the home around a key that it finds there, and never removes that key.
 - [A full disk left half a home](bug-init-on-a-full-disk.md). `kestrel init` left an empty `config.toml` behind, and a second run said to start that node.
 - [`join` made a home that never found the chain](bug-join-made-a-home-without-peers.md). `join` follows the handovers from its digest, and saves the addresses that the set has gained as peers.
 - [An error showed the first digits of a key](bug-key-digits-in-an-error.md). A file that begins with 64 hex digits is now refused before it is parsed as JSON.
@@ -108,8 +109,10 @@
 - [The test of a swallowed change failed when a node was held up](bug-swallowed-change-test-race.md). Tests wait while a node refuses `/v1/validators`, and this test passes `--force`.
 - [Unfinished requests from one address filled the proxy](bug-unfinished-requests-fill-the-proxy.md). Behind `deploy/nginx.conf`, one address could hold all of nginx's connections.
 - [Behind the proxy, one client's unread blocks kept blocks from all others](bug-unread-blocks-behind-the-proxy.md). `deploy/nginx.conf` turned buffering off for every route.
+- [Changes of the set counted on addresses that nobody had tried](bug-untried-addresses-halted-a-new-set.md). Validators now also dial the address of a move, and newcomers' probes of each other count.
 - [An upgrade went on while the last node was still reading its state](bug-upgrade-outran-the-opening.md). The recipe waited only until the restarted validator voted.
 - [`db verify` did not miss the newest files of blocks](bug-verify-missed-the-newest-files.md). Without its newest files of blocks and headers, an archive was called `sound` with `missing 0 blocks`.
+- [`vouch` ended a starting node, and needed its passphrase](bug-vouch-opened-the-home.md). The command opened the whole home to see whether a node ran there.
 - [`kestrel wait` could judge another node than the home's](bug-wait-judged-another-node.md). With `KESTREL_API` and `KESTREL_HOME` both set, a recipe waited for one node and wiped another.
 - [A wait looked only at the first node of a list](bug-wait-looked-at-the-first-node.md). `kestrel wait --api A,B` passed while B was down.
 - [A wait passed on another node's word](bug-wait-passed-on-another-node.md). `kestrel wait --home H` believed whichever node had H's API port, so a recipe could go on to delete data while its node was down.

@@ -26,6 +26,7 @@
 - [A file of another chain counted as the history](bug-foreign-file-counted-as-history.md). A wrong file of blocks made a node call itself durable, and deny final transfers.
 - [A follower counted copies of the state by hearsay](bug-hearsay-of-the-state.md). Two of seven validators could tell a follower that all seven held the state, and its only copy was wiped.
 - [A hung folder in `backups` stalled every client](bug-hung-backup-stalled-clients.md). One request for an old block, while a file server was away, silenced all streams of payments on that node.
+- [A node whose disk hung did not know that it was behind](bug-hung-disk-counted-as-a-copy.md). It still counted as a copy of the state, so `safe-to-stop` let the last real copy go, and it accepted transfers that it never passed on.
 - [Liars can delete the blocks that they have shown](bug-liars-delete-what-they-showed.md). If at most f validators kept a block, `safe-to-wipe` went by two nodes that sent it, and both could be liars.
 - [Declaring blocks lost gave up their headers too](bug-lost-blocks-gave-up-their-headers.md). With `lost_blocks`, a node was ready without headers that few others had.
 - [One lost cell kept all other accounts from being rebuilt](bug-lost-cell-blocked-all-others.md). If every state was lost and the only backup lacked a few accounts, a roll stored nothing at all.
@@ -41,7 +42,12 @@
 - [Pieces beyond the working set were not put together](bug-pieces-beyond-the-working-set.md). If the last copies lay on more than eight followers, the state did not come back.
 - [A wiped follower was ready before it had met the other followers](bug-ready-before-meeting-the-keepers.md). For about a second after its start, a keeper with no old block passed `/health/ready`.
 - [`/health/ready` counted unread rot as a copy](bug-ready-counted-unread-rot.md). A replaced validator was ready on the word of peers whose states had rotted unnoticed, so the next wipe could take the last sound copy.
+- [`/health/ready` took an archive's listing for a copy](bug-ready-on-an-archives-listing.md). With one archive and a keeper, replacing machines by `/health/ready` wiped the last sound copy of final blocks.
+- [Machines were ready on a snapshot that they had not read](bug-ready-on-an-unread-snapshot.md). Machines that started from one rotten snapshot were each ready before they had met the rot.
+- [`/health/ready` overlooked declared blocks that had turned up](bug-ready-overlooked-found-blocks.md). Replacing four machines by `/health/ready` wiped all four copies of blocks that had once been declared lost.
 - [Readiness overlooked keepers outside the working set](bug-ready-overlooked-the-keepers.md). Replacing three keepers in turn by `/health/ready` erased the old blocks everywhere, with no fault.
+- [Most nodes were ready without a reading](bug-ready-without-a-reading.md). A validator with its fill off was ready over unread rot, and the next wipe took the last copy of a block.
+- [A reboot ended a turn that the disk had refused to note](bug-reboot-ended-an-unnoted-turn.md). Two validators of four passed `safe-to-stop` within one turn, and the chain halted.
 - [Records out of order overflowed the stack](bug-records-out-of-order.md). The check of whether a frame divides a cell went down for ever if the frame's records were not in order.
 - [A roll kept a wrong guess about who paid the account fee](bug-roll-kept-a-wrong-fee-guess.md). A sound backup could fail to restore, because an answer about the fee outlived the range of blocks that it was made for.
 - [A roll ran out of guesses at the height of the upgrade](bug-roll-ran-out-of-guesses.md). With over about 28 blocks of `385e602` above a piece, a chain with an account fee could not be rolled, even if none of them had paid an empty account.
@@ -53,8 +59,11 @@
 - [Two operators passed a gate at once](bug-two-operators-passed-a-gate.md). Each node counted the other, so two of four validators were both safe to stop, and two of three keepers both safe to wipe.
 - [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
 - [A block that a backup failed to give was called gone](bug-unread-backup-was-gone.md). After one passing read error in a folder of `backups`, the node answered 410, which no client retries.
+- [`wait --for history` read nothing](bug-wait-for-history-read-nothing.md). The runbook's only check before `history_blocks` passed at once over rot, and the other nodes then deleted the last sound copies.
+- [With an encrypted key, a wait judged another node](bug-wait-judged-another-node.md). `kestrel wait --for durable` passed for an empty home whose node was down, and the runbook's next line deletes the old data.
 - [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.
 - [A node that had just become whole jumped over one block](bug-whole-node-jumped-over-one-block.md). Its `fill` fell from 1 to 0, which breaks `keeps-state`.
+- [`safe-to-wipe` overlooked blocks that could not be read just then](bug-wipe-overlooked-unreadable-blocks.md). The gate passed on the only node with some blocks, because its disk failed to read them for a while.
 - [The only sound state was safe to wipe beside unread rot](bug-wiped-beside-unread-rot.md). Three validators with the same 8 KB rotten said `complete`, so the fourth was wiped and accounts were lost.
 - [What a tester found in refounding and in the gates](bugs-a-tester-found-in-refounding.md). A home now refuses to begin a chain on which it has been, whichever genesis file it holds, and a node refuses the blocks of another chain.
 

@@ -8,12 +8,14 @@
 - [A scenario waited for the fill of a node that was mended without it](bug-a-repair-that-fetched-nothing.md). `power-cut-and-rot` timed out because the lab took bytes of the fill as the only sign of a repair.
 - [A scenario audited a node that had not met its damage](bug-audit-before-the-damage-was-met.md). `power-cut-and-rot` failed now and then, because it counted on chance for each node to read one of its 16 damaged bytes before the closing audit.
 - [Checks that had been weakened](bug-checks-that-were-weakened.md). A review of the code listed twenty checks that were loosened between `385e602` and `441817a2`, and this is what became of those that hid something.
+- [An expected failure could fail too hard](bug-expected-failure-could-fail-too-hard.md). The test of lossy TCP now also counts a backlog that outlasts the lab's last minute as its known issue (KI30).
 - [The checker called a proved answer early](bug-false-final-height.md). A verified certificate in a proof shows that its block was final when the proof arrived.
 - [The fuzzing in the test suite failed by chance](bug-fuzzing-failed-by-chance.md). `cargo xtask test` let libFuzzer search for 3 s a target, and so tried other inputs each time.
 - [The gate never ran the program that users run](bug-gate-never-ran-what-ships.md). `cargo xtask test` now runs the faults that need no liar on a release build with the default features, half of all faults over QUIC, and a third with both fees.
 - [A chain test could not bind the port that it held](bug-held-port-was-not-held.md). Chain tests failed with "address already in use" just after closing their placeholder.
 - [The index said that it had caught up just after it had lost a table](bug-index-caught-up-early.md). A search then refused at once, where it should have waited for the table to be made again.
 - [One seed of the store's interleavings never ended](bug-interleavings-feed-themselves.md). The test inserts no steps beyond 1,000 blocks, and forces the case in which merging falls behind.
+- [A node in the lab waited for all that other runs had written](bug-lab-nodes-waited-for-the-hosts-disk.md). Under the lab's shim, `syncfs` now syncs only the folder that it is given.
 - [The checker blamed the nodes when the machine's clock jumped](bug-machine-clock-jumps.md). It compares blocks' timestamps with monotonic times, and took the machine's clock for steady.
 - [The checker asked for more signers than were up](bug-margin-on-a-halted-chain.md). On a halted chain, `true-margin` asks only for the validators that signed its last block and stayed up.
 - [No test could be marked as expected to fail](bug-no-expected-failures.md). An open bug has a test that runs with all others, must fail in one named way, and fails the run if it passes.

@@ -45,7 +45,7 @@ impl<'a> Survey<'a> {
                 let is_in_place = current.iter().any(|it| it == member);
                 let why = why_absent(member, report, is_in_place, protocol, tip).await;
                 let newcomer = report.as_ref().ok().filter(|_| !is_in_place);
-                let why = why.or_else(|| objection(newcomer?, change, &reports))?;
+                let why = why.or_else(|| objection(newcomer?, change, current, &reports))?;
                 Some(format!("{} ({why})", member.state_address))
             });
             let verdicts = join_all(verdicts).await;
@@ -216,14 +216,19 @@ pub fn is_behind(health: &Health, tip: u64) -> bool {
     health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS
 }
 
-/// What those who sign hold against a `newcomer`, which `change` or an earlier one brings.
+/// What those who sign, and the other newcomers, hold against a `newcomer`, which `change` or an earlier one brings or moves.
 fn objection(
     newcomer: &Report,
     change: &Change,
+    current: &ValidatorSet,
     all: &[Result<Report, NoReport>],
 ) -> Option<String> {
-    let is_own = change.action.newcomer().is_some_and(|it| it.validator.mesh_key == newcomer.key);
-    let mut others = all.iter().flatten().filter(|it| it.key != newcomer.key && it.health.signing);
+    let is_own =
+        change.action.untried(current.iter()).is_some_and(|it| it.mesh_key == newcomer.key);
+    let will_sign = |it: &Report| {
+        it.health.signing || it.health.following && current.index_of(&it.key).is_none()
+    };
+    let mut others = all.iter().flatten().filter(|it| it.key != newcomer.key && will_sign(it));
     let why = others.find_map(|it| {
         let is_untried = it.awaits_earlier && !is_own;
         it.objection_to(newcomer).or(is_untried.then_some("untried until all changes are final"))

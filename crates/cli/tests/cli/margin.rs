@@ -130,6 +130,37 @@ fn a_second_addition_counts_on_no_first_newcomer_that_a_validator_cannot_reach()
 }
 
 #[test]
+fn a_second_addition_counts_on_no_newcomer_that_the_first_cannot_reach() {
+    let mut fleet = Fleet::new(4, 2, "--accounts 300 --copy-state --epoch-blocks 1000");
+    fleet.start([0, 1, 2, 5]);
+    fleet.shell.variables.push(("PORT", (fleet.shell.base_port + 3 * 5 + 1).to_string()));
+    let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(4), "");
+    fleet.wait(4, "--height 2");
+    fleet.shell.ok(&format!("{} --force", fleet.addition_of(4)));
+    for node in [0, 1, 2, 4, 5] {
+        eventually(|| fleet.status(node)["members_change_at_height"] == 1000);
+    }
+    // Node 3 is down, so a quorum of six needs both newcomers.
+    assert_addition_is_refused(&fleet, 5, "a validator cannot reach its ports");
+}
+
+#[test]
+fn a_move_is_refused_if_it_needs_a_validator_at_an_address_that_another_cannot_reach() {
+    let mut fleet = Fleet::new(4, 0, "--accounts 300 --copy-state");
+    fleet.start([0, 1]);
+    let (state, mesh) = (fleet.shell.base_port + 3 + 2, fleet.shell.base_port + 3 * 3 + 1);
+    // Node 3 is down. The command finds this listener at its port, and node 2 does not.
+    let _listener = std::net::TcpListener::bind(("127.0.0.1", mesh)).unwrap();
+    fleet.shell.variables.push(("PORT", mesh.to_string()));
+    let _apart = start_with(&mut fleet.shell, CANNOT_DIAL, &home(2), "");
+    let key = fleet.status(1)["mesh_key"].as_str().unwrap().to_owned();
+    let to = format!("--mesh-address localhost:{mesh} --state-address 127.0.0.1:{state}");
+    let keys = "--key net/governance/0.key --key net/governance/1.key --home net/node0";
+    let line = format!("validator move {key} {to} {keys}");
+    assert_is_refused(&fleet, &line, "a validator cannot reach its ports");
+}
+
+#[test]
 fn a_file_that_only_an_earlier_release_has_signed_counts_on_no_unreachable_newcomer() {
     let mut fleet = fleet_that_needs_a_newcomer();
     fleet.start([4]);

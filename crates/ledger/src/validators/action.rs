@@ -52,6 +52,18 @@ impl Action {
         }
     }
 
+    /// The member that it puts at addresses which nobody has dialled yet: a newcomer, or one of `members` that moves.
+    pub fn untried<'a>(
+        &self,
+        mut members: impl Iterator<Item = &'a Validator>,
+    ) -> Option<Validator> {
+        let Self::Move { mesh_key, mesh_address, state_address } = self.clone() else {
+            return self.newcomer().map(|it| it.validator.clone());
+        };
+        let moved = members.find(|it| it.mesh_key == mesh_key)?;
+        Some(Validator { mesh_address, state_address, ..moved.clone() })
+    }
+
     /// The validator that it takes out of the set.
     pub fn leaver(&self) -> Option<&MeshKey> {
         match self {
