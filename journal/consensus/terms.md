@@ -2,7 +2,7 @@
 
 - **Decision.** Each home signs under a *term*. A home that takes a key over takes a higher one, and validators refuse the lower. A promotion signs only once n - f *other* validators have synced its term, so ending a halt takes `promote --force`.
 - **Main figure.** Three primaries of four that returned after their standbys had signed replaced 14 final blocks, with no disk lost or copied. They now make no block. A promotion took 6.0 s, against 5.2 s in `728ee5cb`.
-- **Status.** Current. [A takeover that is not yet on record](#what-is-left) still counts as a lost disk.
+- **Status.** Current within one set. [Another rule](what-a-disk-vouches-for.md) covers changes of the set. [A takeover that is not yet on record](#what-is-left) still counts as a lost disk.
 
 Code: `crates/safety/src/terms.rs` is the rule, `crates/consensus/src/terms/` has its disk, `signing/terms.rs` its messages, and `crates/safety/tests/terms/` is the model check.
 

@@ -33,7 +33,8 @@ pub const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
 /// The file that [`mark_newcomer`] makes.
 pub const NEWCOMER: &str = "newcomer";
-/// Stays when a node stops being blank while it is a validator, since it may have voted in that set.
+/// Stays when a node stops being blank while it is a validator, since it may have voted in that set. It goes when
+/// the node catches up with its key in no set, which also covers a new key.
 const WIPED: &str = "wiped";
 
 /// Says that the key of the node with the archive in `dir` has never voted.
@@ -137,6 +138,13 @@ impl Blank {
         self.unset();
     }
 
+    /// Blocks on the disk. If that fails, a later start is only more cautious.
+    fn forget_wipe(&self) {
+        if self.was_wiped.swap(false, Relaxed) {
+            let _ = self.sync_after(fs::remove_file(self.dir.join(WIPED)));
+        }
+    }
+
     /// For this process only.
     pub(crate) fn unset(&self) {
         self.is_set.store(false, Relaxed);
@@ -158,6 +166,9 @@ impl Blank {
     pub(crate) fn clear(&self, may_have_voted: bool) -> io::Result<()> {
         self.unset();
         let (mut disk, mark) = (self.disk.lock(), self.dir.join(MARK));
+        if self.was_member.get() == Some(&false) {
+            self.forget_wipe();
+        }
         if !disk.may_have_mark {
             return Ok(());
         }
@@ -319,6 +330,19 @@ mod tests {
         restored.may_vote().await;
         restored.close();
         assert!(restored.was_wiped() && open(&committee, dir.path()).unwrap().was_wiped());
+    }
+
+    #[test]
+    fn a_wipe_is_remembered_until_the_node_catches_up_with_its_key_in_no_set() {
+        let dir = tempfile::tempdir().unwrap();
+        mark_restored(dir.path()).unwrap();
+        for (is_member, was_wiped) in [(true, true), (true, true), (false, false), (true, false)] {
+            let open = || Blank::open(dir.path(), true, false, false).unwrap();
+            let blank = open();
+            blank.has_caught_up(is_member);
+            blank.clear(is_member).unwrap();
+            assert_eq!([blank.was_wiped(), open().was_wiped()], [was_wiped; 2]);
+        }
     }
 
     #[tokio::test]

@@ -11,8 +11,7 @@
 //! - from before any vote for the last block of its set, until its tip has that height. The next set needs
 //!   none of its votes, and the old one may lose more disks than the fence allows for, so this has no
 //!   grace and is marked on disk;
-//! - while another home may have taken its key over, since it has been cut off or paused and has lost its
-//!   [tenure](kestrel_safety::Tenure).
+//! - while another home may have taken its key over, since this process lacks [tenure](kestrel_safety::Tenure).
 //!
 //! Its attestations are then *provisional*, and make nobody current. They still let a validator that has
 //! restarted vote, for otherwise the block might never be decided.
@@ -21,7 +20,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
     time::Instant,
 };
 
@@ -39,9 +38,7 @@ pub(crate) struct Undecided {
     dir: Mutex<PathBuf>,
     /// That of the newest last block of a set for which this validator may have voted.
     height: AtomicU64,
-    /// Whether an earlier process may have signed a `finalize` above the tip.
-    may_have_forgotten: AtomicBool,
-    /// From when another process with this key may be signing, unless this one has never had tenure.
+    /// Until when no other process with this key has signed a `finalize` above the tip, if that is known at all.
     has_key_until: Mutex<Option<Instant>>,
     /// When this process first signed a `finalize` at each height. Of those whose grace is over, only
     /// the highest is kept.
@@ -66,23 +63,17 @@ impl Undecided {
         Ok(Self {
             dir: Mutex::new(dir.into()),
             height: height.into(),
-            may_have_forgotten: true.into(),
             has_key_until: Mutex::default(),
             finalized: Mutex::default(),
         })
     }
 
-    /// Records that no earlier process has signed a `finalize` above the tip.
-    pub(crate) fn past_earlier_votes(&self) {
-        self.may_have_forgotten.store(false, SeqCst);
-    }
-
-    /// Records that another process may sign one at any time.
+    /// Records that another process may sign a `finalize` at any time.
     pub(crate) fn another_process_votes(&self) {
-        self.may_have_forgotten.store(true, SeqCst);
+        *self.has_key_until.lock() = None;
     }
 
-    /// Records that another may do so from then on.
+    /// Records that none has signed one above the tip, and that none can until then.
     pub(crate) fn has_key_until(&self, until: Instant) {
         *self.has_key_until.lock() = Some(until);
     }
@@ -108,8 +99,7 @@ impl Undecided {
     /// The lowest height at which this validator may attest that the chain ends. Read it before the
     /// tip, since the doubt about earlier processes ends only for the tip of that moment.
     pub(crate) fn decided_from(&self, now: Instant) -> u64 {
-        let may_be_replaced = self.has_key_until.lock().is_some_and(|until| now >= until);
-        if self.may_have_forgotten.load(SeqCst) || may_be_replaced {
+        if self.has_key_until.lock().is_none_or(|until| now >= until) {
             return u64::MAX;
         }
         highest_overdue(&self.finalized.lock(), now).max(self.height.load(SeqCst))
@@ -146,7 +136,7 @@ mod tests {
     fn open(dir: &Path, voted: &[u64]) -> Undecided {
         let epochs = Committee::new(4, 10, kestrel_trie::Hash([0; 32])).genesis().epochs();
         let undecided = Undecided::open(dir, epochs, || Ok(voted.iter().copied().collect()));
-        undecided.inspect(Undecided::past_earlier_votes).unwrap()
+        undecided.inspect(|it| it.has_key_until(Instant::now() + 1000 * VOTE_GRACE)).unwrap()
     }
 
     #[test]
@@ -167,6 +157,8 @@ mod tests {
         assert_eq!([start, start + VOTE_GRACE].map(|it| undecided.decided_from(it)), [0, u64::MAX]);
         undecided.has_key_until(start + 2 * VOTE_GRACE);
         assert_eq!(undecided.decided_from(start + VOTE_GRACE), 0);
+        undecided.another_process_votes();
+        assert_eq!(undecided.decided_from(start), u64::MAX);
     }
 
     #[test]

@@ -90,9 +90,7 @@ pub enum Event {
     Abstain { epoch: u64, view: u64, reason: Abstention },
     /// Another validator has sent this node votes that contradict each other. It comes on a thread that may block.
     Conflict(Box<Conflict>),
-    /// No earlier process with this key can have signed a `finalize` above the tip.
-    PastEarlierVotes,
-    /// No other process with this key can sign until then, by the [clock](kestrel_work::clock) that counts a
-    /// suspension. It comes many times a second.
+    /// No other process with this key has signed a `finalize` above the tip, and none can sign until then, by the
+    /// [clock](kestrel_work::clock) that counts a suspension. It comes many times a second.
     HasKeyUntil(std::time::Instant),
 }

@@ -49,7 +49,10 @@ pub use self::{
     memory::{TOKEN as BOOT_TOKEN, VoteMemory},
     signer::{LaterVotes, has_signed_last_vote},
 };
-pub(crate) use self::{marks::Marks, pages::PAGE};
+pub(crate) use self::{
+    marks::{Marks, forget_damage},
+    pages::PAGE,
+};
 use crate::{
     error::Error,
     params::{READ_AGAIN_AFTER, STALLED_AFTER},

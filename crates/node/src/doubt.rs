@@ -80,9 +80,22 @@ impl Doubt {
         self.warning()
     }
 
+    fn missed_handover(&self) -> HostWarning {
+        let message = format!(
+            "the validator set changed while this node was away, so its disk counts as lost until it \
+             has voted. If the chain is halted and NO other home has signed with its key since, run \
+             `kestrel validator promote --force --home {}`",
+            self.home.display()
+        );
+        warning("disk_in_doubt", message)
+    }
+
     fn warning(&self) -> Option<HostWarning> {
         self.chain.validators().index_of(&self.own)?;
         if !self.memory.is_doubted() {
+            if self.standby.awaits_operator() && self.started.elapsed() >= WARN_AFTER {
+                return Some(self.missed_handover());
+            }
             return (self.memory.has_failed() && !self.trusts_disk).then(no_memory_mark);
         }
         let is_lost = home::chain_dir(&self.home).join(BLANK_FILE).exists();

@@ -6,15 +6,17 @@
 //! A process that has been unable to sign for a while is *stuck*. It goes on trying, but claims no more than one that
 //! stands aside. The disk of one whose twin may sign counts as lost, since it lacks those votes.
 //!
-//! A home that learns of a higher [term](kestrel_consensus::TermBook) of its key is a standby from then on.
+//! A home that learns of a higher [term](kestrel_consensus::TermBook) of its key is a standby until it is promoted, even
+//! with other data. `--standby` alone takes nothing from a disk that is sound, since it may have been left on by mistake.
 
+mod deposed;
 mod note;
 mod patience;
 mod twins;
 
 use std::convert::Infallible;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -27,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tracing::{error, info, warn};
 
+pub(crate) use self::deposed::DeposedMark;
 use self::note::Stance;
 use self::patience::{HALTED_AFTER, Patience, STUCK_AFTER};
 use self::twins::{Twin, Twins};
@@ -48,8 +51,7 @@ pub struct Standby {
     is_stuck: AtomicBool,
     is_key_contested: AtomicBool,
     participation: Participation,
-    /// The folder of this process's votes.
-    votes: PathBuf,
+    deposed: DeposedMark,
     /// The latest vote that the stance does not show yet.
     signed: Mutex<Option<(u64, u64)>>,
 }
@@ -64,6 +66,8 @@ impl Standby {
         let _ = fs::remove_file(home.data_dir().join(PROMOTE_FILE));
         let _ = fs::remove_file(home.data_dir().join(FORCE_FILE));
         let (votes, chain) = (home.consensus_dir(), *home.genesis.chain_id());
+        let deposed = DeposedMark::of(home);
+        let is_standby = is_standby || deposed.is_set();
         let terms = TermBook::open(&votes, home.key.clone(), chain, is_standby)
             .map_err(HomeError::io(&votes))?;
         if home.memory.votes.is_doubted() {
@@ -78,7 +82,7 @@ impl Standby {
             is_stuck: AtomicBool::new(false),
             is_key_contested: AtomicBool::new(false),
             participation,
-            votes,
+            deposed,
             signed: Mutex::default(),
         })
     }
@@ -93,7 +97,12 @@ impl Standby {
         self.stance() < Stance::Starting
     }
 
-    /// Whether it has done so at any time.
+    /// Whether it has missed a handover, and has neither voted nor left the signing to another since.
+    pub fn awaits_operator(&self) -> bool {
+        self.terms.has_missed_handover() && !self.is_idle()
+    }
+
+    /// Whether it has been idle at any time.
     pub fn has_been_idle(&self) -> bool {
         self.has_been_idle.load(Relaxed)
     }
@@ -155,13 +164,16 @@ impl Standby {
         let (request, mut since) = (data.join(PROMOTE_FILE), Instant::now());
         let (mut retreat, mut rests_until) = (self.stance().min(Stance::Aside), since);
         let mut patience = Patience::new(chain, &self.participation);
-        let (mut lacks_votes, mut is_marked, mut has_met_twin) = (self.is_standby(), false, false);
-        let mut is_deposed = false;
+        let (mut has_met_twin, mut is_deposed, mut is_replaced) = (false, false, false);
+        let (mut marked, mut says_deposed) = (None, self.deposed.is_set());
         loop {
-            if lacks_votes && !is_marked {
-                self.mark_votes_as_lacking().await;
+            let is_outranked = is_replaced || self.terms.is_deposed();
+            let absence = self.is_idle().then_some(is_outranked);
+            if absence > marked {
+                self.mark_absence(is_outranked).await;
             }
-            is_marked = lacks_votes;
+            marked = absence;
+            self.note_deposition(&mut says_deposed).await;
             tokio::time::sleep(TICK).await;
             let (stance, twins) = (self.stance(), self.twins.present(Instant::now()));
             let is_promoted = stance == Stance::Standby && request.exists();
@@ -219,7 +231,7 @@ impl Standby {
                 chain.another_process_votes();
             }
             let twin_signs = twins.iter().any(|twin| twin.stance > Stance::Starting);
-            lacks_votes = self.is_idle() && (lacks_votes || twin_signs || self.is_standby());
+            is_replaced = self.is_idle() && (is_replaced || twin_signs);
             self.report_contested_key(retreat == Stance::Aside, &twins);
         }
     }
@@ -228,22 +240,35 @@ impl Standby {
         if is_promoted {
             self.terms.promote();
         }
-        if self.terms.is_being_promoted() && fs::remove_file(data.join(FORCE_FILE)).is_ok() {
+        if self.terms.may_be_forced() && fs::remove_file(data.join(FORCE_FILE)).is_ok() {
             warn!("this promotion is forced, and waits for no other validator to record it");
             self.terms.force();
         }
     }
 
-    /// The process stays idle until this has succeeded.
-    async fn mark_votes_as_lacking(&self) {
+    /// An idle home is no newcomer, and its disk lacks votes if it `is_outranked`. It stays idle until the disk says so.
+    async fn mark_absence(&self, is_outranked: bool) {
         loop {
-            let (votes, terms) = (self.votes.clone(), self.terms.clone());
-            let mark = move || kestrel_consensus::mark_restored(&votes).and_then(|()| terms.save());
+            let terms = self.terms.clone();
+            let mark = move || match is_outranked || terms.is_marked_blank()? {
+                true => terms.mark_votes_as_lacking(),
+                false => Ok(()),
+            };
             let Err(error) = blocking(mark).await else {
                 return;
             };
             warn!(%error, "cannot record that another process signs, and so cannot take over");
             tokio::time::sleep(STUCK_AFTER).await;
+        }
+    }
+
+    async fn note_deposition(&self, is_set: &mut bool) {
+        let is_wanted = self.terms.is_deposed() || *is_set && !self.terms.may_sign();
+        if std::mem::replace(is_set, is_wanted) != is_wanted {
+            let mark = self.deposed.clone();
+            if let Err(error) = blocking(move || mark.set(is_wanted)).await {
+                warn!(%error, "cannot note in the home whether this node is a standby");
+            }
         }
     }
 

@@ -14,7 +14,7 @@
 //!
 //! Claims are believed only from a set that is still in office, so nothing opens until the node
 //! has caught up. And f + 1 of them must come from validators that remember what they signed, as a
-//! newcomer does. `journal/consensus/double-signing.md` has the argument in full.
+//! newcomer does, and that have begun that set. `journal/consensus/double-signing.md` has the argument in full.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -69,6 +69,9 @@ pub struct Fence<K> {
     /// The epoch that was current when the node caught up. Earlier sets have no say: a few lost
     /// disks can be a whole quorum of a small set that has long been replaced.
     first_epoch: Option<Epoch>,
+    /// The first round of the newest set. A home judges whether it [keeps its key](crate::Entry) only when it gets there,
+    /// so a claim from before vouches for nothing.
+    set_begins: Round,
     /// Whether the node wants nothing signed for now.
     is_held: bool,
     /// The round that first proposed the newest final block, and that epoch's validators.
@@ -93,6 +96,7 @@ impl<K: Ord + Clone> Fence<K> {
             claims: BTreeMap::new(),
             blank: BTreeSet::new(),
             first_epoch: None,
+            set_begins: Round::zero(),
             is_held: false,
             newest_final: None,
             clear_from: None,
@@ -120,11 +124,26 @@ impl<K: Ord + Clone> Fence<K> {
         self.hear(self.me.clone(), Claim { timed_out: own.timed_out, ..self.claim(own.signed) });
     }
 
+    /// Records that the node knows of a set whose first epoch this is.
+    pub fn learn_of_set(&mut self, first: Epoch) {
+        self.set_begins = self.set_begins.max(Round::new(first, View::zero()));
+    }
+
+    /// Whether it has [learnt](Self::learn_of_set) of that set, or of a later one.
+    pub fn knows_of_set(&self, first: Epoch) -> bool {
+        first <= self.set_begins.epoch()
+    }
+
     /// Forgets all claims, for those to come speak of a later moment. This process had then `signed` in no
     /// later round.
     pub fn begin_again(&mut self, signed: Round) {
         (self.claims, self.blank, self.clear_from) = Default::default();
         self.hear(self.me.clone(), self.claim(signed));
+    }
+
+    /// Makes this validator blank. It must [begin again](Self::begin_again).
+    pub(crate) fn stop_vouching(&mut self) {
+        self.lost_votes = None;
     }
 
     /// Records an answer. The rounds signed speak of one moment, so the lowest are kept.
@@ -202,8 +221,17 @@ impl<K: Ord + Clone> Fence<K> {
 
     /// Whether a quorum has answered, and too few of it remember what they signed.
     pub fn is_too_blank(&self, voters: &[K]) -> bool {
-        let remember = self.claims_of(voters).filter(|claim| claim.ever_signed.is_some());
+        let remember = self.claims_of(voters).filter_map(|claim| self.vouched(claim));
         self.claims_of(voters).count() >= quorum(voters) && remember.count() <= faults(voters.len())
+    }
+
+    /// Whether it is [too blank](Self::is_too_blank) in `epoch` only because claims speak of a moment before the set began.
+    pub fn should_begin_again(&self, epoch: Epoch, voters: &[K]) -> bool {
+        let remember = self.claims_of(voters).filter(|claim| claim.ever_signed.is_some());
+        self.believes(epoch)
+            && !self.is_clear(epoch)
+            && self.is_too_blank(voters)
+            && remember.count() > faults(voters.len())
     }
 
     /// Whether it knows from which round on it may sign, even if it is held.
@@ -262,11 +290,15 @@ impl<K: Ord + Clone> Fence<K> {
         voters.iter().filter_map(|voter| self.claims.get(voter))
     }
 
+    fn vouched(&self, claim: &Claim) -> Option<Round> {
+        claim.ever_signed.filter(|round| *round >= self.set_begins)
+    }
+
     /// Liars cannot hold this up: it falls as honest answers come in, and needs none of theirs.
     fn high_water(&self, voters: &[K]) -> Option<Round> {
         let signed = self.claims_of(voters).map(|claim| claim.signed);
         // Any f + 1 include a signer of every certificate, however many others were wiped.
-        let remembered = self.claims_of(voters).filter_map(|claim| claim.ever_signed);
+        let remembered = self.claims_of(voters).filter_map(|claim| self.vouched(claim));
         let remembered = nth_lowest(faults(voters.len()) + 1, remembered)?;
         let high_water = nth_lowest(quorum(voters), signed)?.max(remembered);
         Some(high_water.max(self.floor))

@@ -127,6 +127,11 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         self.tenure.is_held()
     }
 
+    /// The same at this very moment, in the set of `epoch`.
+    pub fn has_tenure_in(&self, epoch: Epoch, now: Moment) -> bool {
+        self.tenure.is_held() && self.fence.believes(epoch) && !self.was_paused(now)
+    }
+
     /// See [`Tenure::expect_twin`].
     pub fn expect_twin(&mut self) {
         self.tenure.expect_twin();
@@ -152,13 +157,26 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         self.tenure.review(open, (round, voters), &self.fence);
         let is_due =
             !self.has_begun_again || now.instant() >= self.question.about + BEGIN_AGAIN_AFTER;
-        if is_due && self.tenure.should_begin_again(voters) {
-            self.tenure.begin_again();
-            self.fence.begin_again(self.history.latest());
-            self.question = Question { number: self.question.number + 1, about: now.instant() };
+        let was_shared = self.tenure.should_begin_again(voters);
+        if is_due && (was_shared || self.fence.should_begin_again(round.epoch(), voters)) {
+            if was_shared {
+                self.tenure.begin_again();
+            }
+            self.begin_again(now);
             self.has_begun_again = true;
         }
         was_held != self.tenure.is_held()
+    }
+
+    /// Makes this validator blank, since another home may have signed at any time until `now`.
+    pub fn stop_vouching(&mut self, now: Moment) {
+        self.fence.stop_vouching();
+        self.begin_again(now);
+    }
+
+    fn begin_again(&mut self, now: Moment) {
+        self.fence.begin_again(self.history.latest());
+        self.question = Question { number: self.question.number + 1, about: now.instant() };
     }
 
     /// Takes `validator`'s answer, unless a newer question has been put.
@@ -179,9 +197,13 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         }
     }
 
+    fn was_paused(&self, now: Moment) -> bool {
+        self.awake.is_some_and(|awake| now.since(awake) >= PAUSE)
+    }
+
     /// Answers that waited in a socket during a pause say nothing of the time since.
     fn notice_pause(&mut self, now: Moment) {
-        if self.awake.is_some_and(|awake| now.since(awake) >= PAUSE) {
+        if self.was_paused(now) {
             self.tenure.was_paused();
             self.question.number += 1;
             self.awake = Some(now);

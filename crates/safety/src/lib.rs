@@ -3,7 +3,8 @@
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
 //! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
 //! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
-//! first three rules together, `tests/twins.rs` the third and the fourth, and `tests/terms` the third and the fifth.
+//! first three rules together, `tests/twins.rs` the third and the fourth, and `tests/terms` and `tests/handovers`
+//! the third, the fifth and the sixth.
 //!
 //! # The rule
 //!
@@ -13,7 +14,7 @@
 //!    with that height or a lower one, and f + 1 of the signers have not lost their disks.
 //!    A member signs only *provisionally* if a block above that height may be final on its vote: from
 //!    [`VOTE_GRACE`] after its `finalize`, from before any vote for its set's last block, and from its
-//!    start until [the tip is past all that it may have forgotten](Fence::is_past_earlier_votes), and while it has lost its [`Tenure`].
+//!    start until [the tip is past all that it may have forgotten](Fence::is_past_earlier_votes), and while it lacks [`Tenure`].
 //! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
 //!    that height. Only then does it answer queries. No provisional signature counts for this.
 //! 3. [`Fence`]: once a tally has held for its tip, also with provisional signatures, the node knows
@@ -22,7 +23,8 @@
 //! 4. [`Tenure`]: a process signs only while no other with its key can. If another may have, it learns
 //!    its fence anew.
 //! 5. [`Terms`]: a home that takes a key over takes a higher term. One with a lower term is not answered or believed.
-//! 6. [`Guard`]: every signature needs the leave of the fence and of tenure. A `notarize` or a `finalize` also needs
+//! 6. [`Standing`]: a disk vouches for a key only if no other home can have signed with it since, in this set or an earlier one.
+//! 7. [`Guard`]: every signature needs the leave of the fence and of tenure. A `notarize` or a `finalize` also needs
 //!    [`Evidence`] that the block was executed and synced here, and a round gets one `notarize`.
 //!
 //! # What the rule trusts
@@ -39,7 +41,7 @@
 //! | A [`Term`] | `consensus/terms/`, `consensus/signing/terms.rs` | signed by that key, and synced where a [`Witness`] says so. An answer brings all that its sender knows |
 //! | This disk's highest round | `consensus/vote_store/marks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/vote_store/marks.rs` | set from a start with an empty or a copied disk until a tally has held for a synced tip, and until it votes again |
-//! | That a validator is a newcomer | `chain/blank.rs`, `consensus/signing/guard.rs` | so only if its disk is older than its set, or its key is new |
+//! | A disk's [`Votes`], and its [`Entry`] | `chain/blank.rs`, `consensus/signing/keyholder.rs` | empty only if the disk is older than its set, or its key is new. Judged before the set is begun |
 //! | The mark of damage | `consensus/vote_store.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
@@ -53,6 +55,7 @@ mod fence;
 mod freshness;
 mod guard;
 mod history;
+mod standing;
 mod tally;
 mod tenure;
 mod terms;
@@ -61,6 +64,7 @@ pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE, VOTE_GRACE};
 pub use guard::{Answer, Evidence, Guard, PAUSE, Question, ROUNDS_KEPT, Refusal, Vote};
 pub use history::Moment;
+pub use standing::{Entry, Handover, Office, Standing, Votes};
 pub use tally::{Attestation, Tally};
 pub use tenure::{Connection, Sharing, Tenure};
 pub use terms::{Holding, Term, Terms, Witness};

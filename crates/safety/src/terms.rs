@@ -11,6 +11,12 @@
 //!
 //! A home takes the next term after each reboot too. An image of it from before then has not been replaced by another
 //! home. While its disk is in doubt, it is therefore a blank home, and is not deposed.
+//!
+//! A newcomer vouches before it has voted, so it shows the first term until it has another. If its key turns out to have a
+//! higher one, that may be from before the key left the set. So it is then a blank home, and is not deposed.
+//!
+//! A home that has a term is *unsure* while it runs as a standby, or once it has missed a handover. It counts as blank and
+//! keeps its term, so that its operator can have it [resume](Terms::resume) if nobody knows of a higher one.
 
 use std::collections::BTreeMap;
 
@@ -65,7 +71,6 @@ pub struct Witness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Promotion {
     term: Option<Term>,
-    is_forced: bool,
 }
 
 /// What one home knows of terms. `K` names a validator.
@@ -74,7 +79,12 @@ pub struct Terms<K> {
     me: K,
     holding: Holding,
     is_doubted: bool,
+    is_newcomer: bool,
+    stands_by: bool,
+    has_missed_handover: bool,
     promotion: Option<Promotion>,
+    /// Whether its operator wants it to sign, whoever else is there.
+    is_forced: bool,
     highest: BTreeMap<K, Term>,
     witnesses: BTreeMap<K, Witness>,
 }
@@ -83,7 +93,18 @@ impl<K: Ord + Clone> Terms<K> {
     /// Those of a home that knows of no other's.
     pub fn new(me: K, holding: Holding) -> Self {
         let (promotion, highest, witnesses) = Default::default();
-        let mut terms = Self { me, holding, is_doubted: false, promotion, highest, witnesses };
+        let mut terms = Self {
+            me,
+            holding,
+            is_doubted: false,
+            is_newcomer: false,
+            stands_by: false,
+            has_missed_handover: false,
+            promotion,
+            is_forced: false,
+            highest,
+            witnesses,
+        };
         if let Holding::Term(term) = holding {
             terms.take(term);
         }
@@ -98,6 +119,60 @@ impl<K: Ord + Clone> Terms<K> {
     /// Sets whether its disk may be an old image. It must count as blank meanwhile. Taking a term ends that.
     pub fn set_doubted(&mut self, is_doubted: bool) {
         self.is_doubted = is_doubted;
+    }
+
+    /// Sets whether it vouches as a [newcomer](crate::Standing::Newcomer). Taking a term ends that.
+    pub fn set_newcomer(&mut self, is_newcomer: bool) {
+        self.is_newcomer = is_newcomer && self.holding == Holding::Nothing;
+    }
+
+    /// Whether it does so although it has since heard of another home. It must then [stop vouching](crate::Guard::stop_vouching).
+    pub fn is_false_newcomer(&self) -> bool {
+        self.is_newcomer && self.is_unsure()
+    }
+
+    /// Has it sign nothing until it is promoted. That changes nothing on its disk.
+    pub fn stand_by(&mut self) {
+        self.stands_by = true;
+    }
+
+    /// Whether it did not [keep its key](crate::Entry::keeps_its_key) in a new set. Its disk must say so.
+    pub fn has_missed_handover(&self) -> bool {
+        self.has_missed_handover
+    }
+
+    /// Sets that. Taking a term ends it.
+    pub fn set_missed_handover(&mut self, has_missed: bool) {
+        self.has_missed_handover = has_missed;
+    }
+
+    /// Whether another home may have signed under a term that this one has not heard of.
+    pub fn is_unsure(&self) -> bool {
+        let is_second_home = match self.holding {
+            Holding::Nothing => self.highest(&self.me) > Term::FIRST,
+            Holding::Standby => true,
+            Holding::Term(_) => false,
+        };
+        self.stands_by || self.has_missed_handover || is_second_home
+    }
+
+    /// Ends that if it was [forced](Self::force), and its own term is the highest that it knows of. Returns whether it did.
+    pub fn resume(&mut self) -> bool {
+        let own = match self.holding {
+            Holding::Nothing => Term::FIRST,
+            Holding::Term(term) => term,
+            Holding::Standby => return false,
+        };
+        let resumes = self.is_forced && self.is_unsure() && own >= self.highest(&self.me);
+        if resumes {
+            self.end_doubts();
+        }
+        resumes
+    }
+
+    fn end_doubts(&mut self) {
+        (self.stands_by, self.has_missed_handover) = (false, false);
+        (self.promotion, self.is_forced) = (None, false);
     }
 
     /// The highest term that `key` is known to have signed.
@@ -127,18 +202,19 @@ impl<K: Ord + Clone> Terms<K> {
                     self.is_doubted && term < highest && term.is_of_the_same_home(highest);
                 (!is_image).then_some(term)
             }
-            (None, _) => None,
+            (None, _) => self.is_newcomer.then_some(Term::FIRST),
         }
     }
 
     /// Whether another home has taken a higher term.
     pub fn is_deposed(&self) -> bool {
-        !self.admits(&self.me, self.shown())
+        !self.is_newcomer && !self.admits(&self.me, self.shown())
     }
 
     /// Whether terms let this home sign.
     pub fn may_sign(&self) -> bool {
-        self.promotion.is_none() && self.holding != Holding::Standby && !self.is_deposed()
+        let awaits_promotion = self.stands_by || self.holding == Holding::Standby;
+        self.promotion.is_none() && !awaits_promotion && !self.is_deposed()
     }
 
     /// The term to take without waiting. It has the `drawn` number if that is high enough, so that a clock can order
@@ -154,18 +230,29 @@ impl<K: Ord + Clone> Terms<K> {
 
     /// Records that this home signs under `term` from now on.
     pub fn take(&mut self, term: Term) {
-        (self.holding, self.promotion, self.is_doubted) = (Holding::Term(term), None, false);
+        (self.holding, self.is_doubted, self.is_newcomer) = (Holding::Term(term), false, false);
+        self.end_doubts();
         self.learn(self.me.clone(), term);
     }
 
     /// Begins a promotion.
     pub fn promote(&mut self) {
-        self.promotion = Some(Promotion { term: None, is_forced: false });
+        (self.promotion, self.is_forced) = (Some(Promotion { term: None }), false);
     }
 
-    /// Has the promotion under way, if any, wait for nobody.
+    /// Whether [`Self::force`] could help it.
+    pub fn may_be_forced(&self) -> bool {
+        self.promotion.is_some() || self.has_missed_handover && self.may_sign()
+    }
+
+    /// Has the promotion under way, if any, wait for nobody, and lets an unsure home resume.
     pub fn force(&mut self) {
-        self.promotion.iter_mut().for_each(|it| it.is_forced = true);
+        self.is_forced = self.may_be_forced();
+    }
+
+    /// Whether its promotion waits for nobody.
+    pub fn is_forced(&self) -> bool {
+        self.is_forced
     }
 
     /// Whether a promotion is under way.
@@ -175,19 +262,19 @@ impl<K: Ord + Clone> Terms<K> {
 
     /// Gives a promotion up. It returns false, and changes nothing, once its term may have deposed the only other home.
     pub fn withdraw(&mut self) -> bool {
-        if let Some(Promotion { term: Some(term), .. }) = self.promotion {
+        if let Some(Promotion { term: Some(term) }) = self.promotion {
             if !self.is_deposed() {
                 return false;
             }
             self.holding = Holding::Term(term);
         }
-        self.promotion = None;
+        (self.promotion, self.is_forced) = (None, false);
         !self.may_sign()
     }
 
     /// Takes an answer, and returns whether to believe it.
     pub fn hear(&mut self, key: K, witness: Witness) -> bool {
-        let is_believed = self.admits(&key, witness.shown);
+        let is_believed = self.admits(&key, witness.shown) && !self.is_false_newcomer();
         self.witnesses.extend(is_believed.then_some((key, witness)));
         is_believed
     }
@@ -214,7 +301,9 @@ impl<K: Ord + Clone> Terms<K> {
     ///
     /// The term is taken only once enough others are there to sync it, so that a promotion in vain deposes nobody.
     pub fn advance(&mut self, voters: &[K], drawn: Term) {
-        let Some(Promotion { term, is_forced }) = self.promotion else { return };
+        let (Some(Promotion { term }), is_forced) = (self.promotion, self.is_forced) else {
+            return;
+        };
         // Under four validators, there are no n - f others, and no liars.
         let needed = if is_forced { 0 } else { quorum(voters).min(voters.len() - 1) };
         let synced = voters.iter().filter(|it| self.has_synced(it, term.unwrap_or(Term::FIRST)));
@@ -227,7 +316,7 @@ impl<K: Ord + Clone> Terms<K> {
                 let mut term = self.next(drawn);
                 term.promotions = term.promotions.saturating_add((!is_forced).into());
                 self.learn(self.me.clone(), term);
-                self.promotion = Some(Promotion { term: Some(term), is_forced });
+                self.promotion = Some(Promotion { term: Some(term) });
             }
         }
     }
@@ -322,6 +411,20 @@ mod tests {
             terms.set_doubted(is_doubted);
             terms.learn(0, higher);
             assert_eq!([terms.is_deposed(), terms.shown().is_some()], [is_deposed; 2]);
+        }
+    }
+
+    #[test]
+    fn an_unsure_home_resumes_only_if_it_is_forced_and_knows_of_no_higher_term() {
+        for (is_forced, known, resumes) in [(true, 0, true), (false, 0, false), (true, 1, false)] {
+            let mut terms = Terms::new(0, Holding::Term(Term::FIRST));
+            terms.stand_by();
+            terms.promote();
+            terms.learn(0, Term { number: known, ..Term::FIRST });
+            if is_forced {
+                terms.force();
+            }
+            assert_eq!([terms.resume(), !terms.is_unsure(), terms.may_sign()], [resumes; 3]);
         }
     }
 

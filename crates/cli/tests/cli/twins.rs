@@ -425,3 +425,38 @@ fn the_disk_of_a_twin_that_has_stood_aside_counts_as_lost() {
     scene.await_vote(3);
     scene.assert_no_conflict();
 }
+
+#[test]
+fn a_deposed_home_stays_a_standby_with_a_new_disk_until_it_is_promoted() {
+    let mut scene = Scene::new();
+    scene.stop(3, Signal::TERM);
+    scene.start(4, "");
+    (0..2).for_each(|_| scene.await_vote(4));
+    let is_noted = |scene: &Scene| {
+        let names = fs::read_dir(scene.shell.path("net/node3/trust")).unwrap().flatten();
+        { names }.any(|it| it.file_name().to_string_lossy().starts_with("deposed-"))
+    };
+    scene.start(3, "");
+    eventually(|| scene.says(3, "standby") && is_noted(&scene));
+    [3, 4].into_iter().for_each(|node| scene.stop(node, Signal::KILL));
+    scene.shell.ok("db set-aside old --home net/node3");
+    scene.start(3, "");
+    eventually(|| scene.says(3, "ready") || scene.says(3, "voting"));
+    assert!(scene.says(3, "standby"));
+    scene.shell.ok("validator promote --home net/node3");
+    eventually(|| !is_noted(&scene));
+}
+
+/// Until then they cannot tell that no other home has been promoted. A busy machine can only make the wait longer.
+#[test]
+fn validators_that_have_all_restarted_make_nobody_current_before_they_have_tenure() {
+    let shell = Shell::with_testnet("--copy-state");
+    let start = || [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    let nodes = start();
+    (0..3).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > Some(2)));
+    nodes.iter().for_each(|node| node.signal(Signal::KILL));
+    drop(nodes);
+    let (restarted, _nodes) = (Instant::now(), start());
+    shell.await_status(&home(0), |it| it["ready"] == true);
+    assert!(restarted.elapsed().as_secs() >= 5);
+}

@@ -1,14 +1,14 @@
 //! Shares the [signing rule](kestrel_safety) between tasks, and tells it of the node's tip.
 
-use std::{io, sync::Arc, time::Instant};
+use std::{convert::Infallible, io, sync::Arc, time::Instant};
 
 use commonware_consensus::{
     simplex::types::Subject,
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Digest, ed25519::PublicKey};
-use kestrel_ledger::{Epochs, Genesis, MeshKey, Tip, ValidatorSet};
-use kestrel_safety::{Connection, Moment, Permission, Refusal, Vote};
+use kestrel_ledger::{Genesis, Tip, ValidatorSet};
+use kestrel_safety::{Connection, Fence, Moment, Permission, Refusal, Standing, Vote};
 use kestrel_work::clock;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -19,13 +19,13 @@ use crate::{roster::Voters, terms::book::TermBook, vote_store::Marks};
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
 
 pub(crate) struct Guard {
-    me: MeshKey,
     rule: watch::Sender<Rule>,
     /// Held while the mark is removed, so that no other vote overtakes that.
     blank_mark: Mutex<Option<(Arc<Marks>, TermBook)>>,
     /// Why it could not be removed. Nothing is signed after that.
     failure: SetOnce<io::Error>,
     is_founder: SetOnce<bool>,
+    is_past_earlier_votes: watch::Sender<bool>,
 }
 
 impl Guard {
@@ -37,14 +37,13 @@ impl Guard {
         blank_mark: Option<(Arc<Marks>, TermBook)>,
         started: Instant,
     ) -> Self {
-        let rule =
-            watch::Sender::new(Rule::new(me.clone(), on_disk, blank_mark.is_some(), started));
+        let rule = watch::Sender::new(Rule::new(me, on_disk, blank_mark.is_some(), started));
         Self {
-            me: (&me).into(),
             rule,
             blank_mark: blank_mark.into(),
             failure: SetOnce::new(),
             is_founder: SetOnce::new(),
+            is_past_earlier_votes: watch::Sender::new(false),
         }
     }
 
@@ -123,13 +122,25 @@ impl Guard {
     }
 
     /// Records that the node has caught up, to this tip or an earlier one. Nothing is signed before.
-    ///
-    /// It is a newcomer unless it `has_lost_votes`, or is in the set that made the tip.
-    pub fn catch_up(&self, tip: Option<&Tip>, epochs: Epochs, has_lost_votes: bool) {
-        let epoch = Epoch::new(epochs.of(tip.map_or(0, Tip::height) + 1));
-        let was_in_office = tip.is_some_and(|tip| tip.set.index_of(&self.me).is_some());
-        self.update(|rule| rule.fence.catch_up(epoch, !has_lost_votes && !was_in_office));
+    pub fn catch_up(&self, tip: Option<&Tip>, genesis: &Genesis, standing: Standing) {
+        let epoch = Epoch::new(genesis.epochs().of(tip.map_or(0, Tip::height) + 1));
+        self.learn_of_set(tip.map_or(genesis.validators(), |tip| &tip.next_set));
+        self.update(|rule| rule.fence.catch_up(epoch, standing == Standing::Newcomer));
         let _ = self.is_founder.set(tip.is_none());
+    }
+
+    /// Call it before anything is asked about that set.
+    pub fn learn_of_set(&self, set: &ValidatorSet) {
+        self.update(|rule| rule.fence.learn_of_set(Epoch::new(set.first_epoch())));
+    }
+
+    pub(super) fn has_tenure_in(&self, epoch: Epoch) -> bool {
+        self.read().has_tenure_in(epoch, Moment::at(clock::now()))
+    }
+
+    /// Whether no other process with this key has signed a `finalize` above the tip, or can now.
+    pub(super) fn knows_all_votes(&self) -> bool {
+        *self.is_past_earlier_votes.borrow() && self.read().has_tenure()
     }
 
     /// Whether the node has caught up, and the chain had no block then.
@@ -137,12 +148,28 @@ impl Guard {
         self.is_founder.get() == Some(&true)
     }
 
-    /// Waits until no earlier process can have signed a `finalize` above the tip.
-    pub async fn past_earlier_votes(
+    /// Makes this validator blank until its next vote, which removes the marks that say so.
+    pub(super) fn stop_vouching(&self, blank_mark: (Arc<Marks>, TermBook)) {
+        let mut mark = self.blank_mark.lock();
+        self.update(|rule| rule.stop_vouching(Moment::at(clock::now())));
+        self.is_past_earlier_votes.send_replace(false);
+        *mark = Some(blank_mark);
+    }
+
+    /// Finds out when no other process can have signed a `finalize` above the tip.
+    pub async fn watch_earlier_votes(
         &self,
-        mut tips: watch::Receiver<Option<Tip>>,
+        tips: watch::Receiver<Option<Tip>>,
         genesis: &Genesis,
-    ) {
+    ) -> Infallible {
+        loop {
+            self.past_earlier_votes(tips.clone(), genesis).await;
+            self.is_past_earlier_votes.send_replace(true);
+            let _ = self.is_past_earlier_votes.subscribe().wait_for(|is_past| !is_past).await;
+        }
+    }
+
+    async fn past_earlier_votes(&self, mut tips: watch::Receiver<Option<Tip>>, genesis: &Genesis) {
         let mut changes = self.rule.subscribe();
         loop {
             let tip = tips.borrow_and_update().clone();
@@ -151,8 +178,13 @@ impl Guard {
             let begun = Round::new(Epoch::new(genesis.epochs().of(height + 1)), View::zero());
             let round = tip.as_ref().map_or(begun, |it| it.block.header().context.round.max(begun));
             let voters = keys(set);
+            // The engine's own loop may not have seen this tip yet.
+            let first = Epoch::new(set.first_epoch());
             while !tips.has_changed().unwrap_or(false) {
-                if changes.borrow_and_update().fence.is_past_earlier_votes(round, &voters) {
+                let is_past = |fence: &Fence<_>| {
+                    fence.knows_of_set(first) && fence.is_past_earlier_votes(round, &voters)
+                };
+                if is_past(&changes.borrow_and_update().fence) {
                     return;
                 }
                 tokio::select! {

@@ -260,7 +260,7 @@ impl Inquirer {
                     (peer, Connection { id, is_overdue })
                 }));
                 self.guard.review(open, self.has_twin(), round, roster.voters());
-                if self.guard.read().has_tenure() {
+                if self.guard.knows_all_votes() {
                     (self.observe)(Event::HasKeyUntil(now + PAUSE));
                 }
             }

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     convert::Infallible,
+    io,
 };
 
 use commonware_codec::{DecodeExt, Encode};
@@ -98,12 +99,14 @@ impl Exchange {
 
     /// Returns once this home may sign, and its promotion, if any, is durable. `ready` gives the present
     /// roster, if nothing else keeps it from signing.
-    pub async fn until_entitled(&self, ready: impl Fn() -> Option<Roster>) {
+    pub async fn until_entitled(&self, ready: impl Fn() -> Option<Roster>) -> io::Result<()> {
         self.learn_of_new_members();
         let mut ticks = 0_u64;
         while !self.book.state().rule.may_sign() {
             if let Some(roster) = ready() {
-                self.book.advance(&Vec::from_iter(roster.voters().iter().map(MeshKey::from)));
+                let voters = Vec::from_iter(roster.voters().iter().map(MeshKey::from));
+                let book = self.book.clone();
+                blocking(move || book.advance(&voters)).await?;
                 ticks += 1;
             }
             if ticks % 600 == 100 {
@@ -114,10 +117,11 @@ impl Exchange {
                 );
             }
             sleep(TICK).await;
-            while self.book.state().rule.may_sign() && !self.book.is_saved() {
+            while self.book.state().rule.may_sign() && !self.book.is_own_saved() {
                 sleep(TICK).await;
             }
         }
+        Ok(())
     }
 
     pub async fn until_deposed(&self) {

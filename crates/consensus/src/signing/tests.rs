@@ -53,7 +53,7 @@ impl Bench {
             blank_mark,
             Instant::now(),
         ));
-        guard.catch_up(None, committee.genesis().epochs(), true);
+        guard.catch_up(None, committee.genesis(), kestrel_safety::Standing::Lost);
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
         let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);

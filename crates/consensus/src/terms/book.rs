@@ -18,24 +18,44 @@ use kestrel_safety::{Holding, Term, Terms};
 use parking_lot::Mutex;
 
 use super::signed::SignedTerm;
-use crate::vote_store::{MARKS_FOLDER, Marks};
+use crate::vote_store::{MARKS_FOLDER, Marks, forget_damage, is_marked_blank, mark_damaged};
 
-/// All names begin so. A [`SignedTerm`] follows, or one of the next two.
+/// All names begin so. A [`SignedTerm`] follows, or one of the next three.
 const TERM: &str = "term-";
 /// The home's own follows, signed too.
 const OWN: &str = "term-own-";
 /// The home has none, and needs a promotion.
 const WANTED: &str = "term-wanted";
+/// The key follows, whose handover this home has missed.
+const MISSED: &str = "term-missed-";
+/// What [`WANTED`] is called while the home has another key. The earlier one follows.
+const WAS_WANTED: &str = "wanted-by-";
 
 /// Says that this [`Config::directory`](crate::Config::directory) is a copy or a backup. It is then a new home of
 /// `key`, which takes a term as a blank one does. Durable on return.
 pub fn forget_own_term(directory: &Path, key: &MeshKey) -> io::Result<()> {
     let folder = directory.join(MARKS_FOLDER);
-    for name in names_in(&folder)?.iter().filter(|it| owner(it) == Some(*key)) {
+    for name in
+        names_in(&folder)?.iter().filter(|it| it.starts_with(OWN) && owner(it) == Some(*key))
+    {
         let disk = Folder::unlocked(&folder)?;
         disk.rename(name, &name.replace(OWN, TERM)).and_then(|()| disk.sync())?;
     }
     Ok(())
+}
+
+/// Takes from a [`Config::directory`](crate::Config::directory) the marks that speak of the `old` key and name none. It
+/// must be blank by now, and the blocks' folder too, which shows the loss again if that key returns while it is in office.
+pub fn change_key(directory: &Path, old: &MeshKey, new: &MeshKey) -> io::Result<()> {
+    let folder = directory.join(MARKS_FOLDER);
+    let [old, new] = [old, new].map(|key| format!("{WAS_WANTED}{key}"));
+    for (from, to) in [(WANTED, old.as_str()), (&new, WANTED)] {
+        if folder.join(from).try_exists()? {
+            let disk = Folder::unlocked(&folder)?;
+            disk.rename(from, to).and_then(|()| disk.sync())?;
+        }
+    }
+    forget_damage(directory)
 }
 
 /// One home's [terms](kestrel_safety::Terms). Clones share them.
@@ -46,11 +66,14 @@ pub struct TermBook(Arc<Shared>);
 struct Shared {
     key: NodeKey,
     chain: ChainId,
+    directory: PathBuf,
     folder: PathBuf,
     /// Never held while the disk is used.
     state: Mutex<State>,
     /// The names that are there, synced or not. Held while one is made or removed.
     names: Mutex<BTreeSet<String>>,
+    /// Keeps one saving from removing what a later one wants.
+    saving: Mutex<()>,
 }
 
 #[derive(Debug)]
@@ -64,10 +87,30 @@ pub(crate) struct State {
     own: Option<SignedTerm>,
 }
 
-type Contents = (Holding, BTreeMap<MeshKey, SignedTerm>);
+#[derive(Debug)]
+struct Contents {
+    own: Own,
+    highest: BTreeMap<MeshKey, SignedTerm>,
+}
+
+/// What a home's disk says of that home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Own {
+    holding: Holding,
+    has_missed_handover: bool,
+}
+
+impl Own {
+    const NOTHING: Self = Self { holding: Holding::Nothing, has_missed_handover: false };
+
+    fn with(term: Term) -> Self {
+        Self { holding: Holding::Term(term), ..Self::NOTHING }
+    }
+}
 
 impl TermBook {
-    /// Reads those of a [`Config::directory`](crate::Config::directory), which need not exist. A standby gives up its own.
+    /// Reads those of a [`Config::directory`](crate::Config::directory), which need not exist. A standby gives up
+    /// its own only if its disk is blank.
     pub fn open(
         directory: &Path,
         key: NodeKey,
@@ -81,18 +124,24 @@ impl TermBook {
             terms.filter(|it: &SignedTerm| it.holds(&chain))
         };
         let holding = match read(OWN).filter(|it| it.key == me).map(|it| it.term).max() {
-            _ if is_standby || names.contains(WANTED) => Holding::Standby,
+            _ if names.contains(WANTED) || is_standby && is_marked_blank(directory)? => {
+                Holding::Standby
+            }
             own => own.map_or(Holding::Nothing, Holding::Term),
         };
         let (highest, saved, own) = Default::default();
         let mut state = State { rule: Terms::new(me, holding), highest, saved, own };
         read(TERM).chain(read(OWN)).for_each(|it| state.record(it));
-        if holding == Holding::Standby && !is_standby {
+        state.rule.set_missed_handover(names.contains(&format!("{MISSED}{me}")));
+        if is_standby {
+            state.rule.stand_by();
+        } else if holding == Holding::Standby {
             state.rule.promote();
         }
         // This may be a start with a wrong key, so the right one's term stays.
         names.retain(|it| owner(it).is_none_or(|key| key == me));
-        Ok(Self(Shared { key, chain, folder, state: state.into(), names: names.into() }.into()))
+        let (directory, state, names) = (directory.into(), state.into(), names.into());
+        Ok(Self(Shared { key, chain, directory, folder, state, names, saving: ().into() }.into()))
     }
 
     /// See [`Terms::set_doubted`]. The doubt ends once the engine starts on a disk that is not blank.
@@ -108,6 +157,63 @@ impl TermBook {
     /// See [`Terms::is_being_promoted`].
     pub fn is_being_promoted(&self) -> bool {
         self.state().rule.is_being_promoted()
+    }
+
+    /// See [`Terms::may_sign`].
+    pub fn may_sign(&self) -> bool {
+        self.state().rule.may_sign()
+    }
+
+    /// See [`Terms::is_unsure`].
+    pub fn is_unsure(&self) -> bool {
+        self.state().rule.is_unsure()
+    }
+
+    /// See [`Terms::has_missed_handover`].
+    pub fn has_missed_handover(&self) -> bool {
+        self.state().rule.has_missed_handover()
+    }
+
+    /// See [`Terms::may_be_forced`].
+    pub fn may_be_forced(&self) -> bool {
+        self.state().rule.may_be_forced()
+    }
+
+    /// Whether the disk vouches for no vote, whatever its operator may say. It blocks.
+    pub fn is_marked_blank(&self) -> io::Result<bool> {
+        is_marked_blank(&self.0.directory)
+    }
+
+    /// Records that another home has signed, or may do so unseen. Durable on return.
+    pub fn mark_votes_as_lacking(&self) -> io::Result<()> {
+        mark_damaged(&self.0.directory).and_then(|()| self.save())
+    }
+
+    pub(crate) fn miss_handover(&self) {
+        self.state().rule.set_missed_handover(true);
+    }
+
+    /// See [`Terms::resume`].
+    pub(crate) fn resume(&self) -> bool {
+        self.state().rule.resume()
+    }
+
+    /// Makes this the first home of a key that is out of office, so that no vote which this disk lacks can matter. It
+    /// outranks the homes that the key has had before. Durable on return.
+    pub(crate) fn begin_anew(&self) -> io::Result<()> {
+        forget_damage(&self.0.directory)?;
+        let (_alone, term) = (self.0.saving.lock(), self.state().rule.next(draw()));
+        let disk = Folder::unlocked(&self.0.folder)?;
+        let contents = Contents { own: Own::with(term), highest: BTreeMap::new() };
+        self.create(&disk, &mut self.0.names.lock(), &contents)?;
+        // It is shown only once it is durable. A crash would otherwise leave a home that its own term deposes.
+        disk.sync().map(|()| self.take(term))
+    }
+
+    fn take(&self, term: Term) {
+        let state = &mut *self.state();
+        state.rule.take(term);
+        state.keep(self.sign(term));
     }
 
     /// See [`Terms::promote`].
@@ -150,6 +256,7 @@ impl TermBook {
 
     /// Makes all of it durable. It blocks.
     pub fn save(&self) -> io::Result<()> {
+        let _alone = self.0.saving.lock();
         if self.is_saved() {
             return Ok(());
         }
@@ -166,7 +273,7 @@ impl TermBook {
             disk.remove(name)?;
             self.0.names.lock().remove(name);
         }
-        if outdated.iter().any(|it| it == WANTED) {
+        if outdated.iter().any(|it| it == WANTED || it.starts_with(MISSED)) {
             disk.sync()?;
         }
         self.state().saved = Some(contents);
@@ -174,22 +281,28 @@ impl TermBook {
     }
 
     pub(crate) fn is_saved(&self) -> bool {
-        let State { rule, highest, saved, .. } = &*self.state();
-        match saved {
-            Some(saved) => (saved.0, &saved.1) == (rule.holding(), highest),
-            None => rule.holding() == Holding::Nothing && highest.is_empty(),
-        }
+        let is_own_saved = self.is_own_saved();
+        let State { highest, saved, .. } = &*self.state();
+        is_own_saved && saved.as_ref().map_or(highest.is_empty(), |it| it.highest == *highest)
+    }
+
+    /// Whether what it says of this home is durable, with all that it knew then. A liar can keep the rest from being so.
+    pub(crate) fn is_own_saved(&self) -> bool {
+        let state = self.state();
+        state.saved.as_ref().map_or(Own::NOTHING, |it| it.own) == state.own()
     }
 
     /// The highest term of `key` that is durable.
     pub(crate) fn synced(&self, key: &MeshKey) -> Term {
-        self.state().saved.as_ref().and_then(|it| it.1.get(key)).map_or(Term::FIRST, |it| it.term)
+        let state = self.state();
+        state.saved.as_ref().and_then(|it| it.highest.get(key)).map_or(Term::FIRST, |it| it.term)
     }
 
     /// Call it as the engine starts. A home that has voted without a term did so under the first.
     pub(crate) fn begin(&self, is_blank: bool) {
         let rule = &mut self.state().rule;
         rule.forget_witnesses();
+        rule.set_newcomer(false);
         if !is_blank {
             rule.set_doubted(false);
             if rule.holding() == Holding::Nothing {
@@ -198,11 +311,17 @@ impl TermBook {
         }
     }
 
-    /// See [`Terms::advance`].
-    pub(crate) fn advance(&self, voters: &[MeshKey]) {
+    /// See [`Terms::advance`]. A disk must be blank before it holds a promotion's term, since it lacks the votes of the
+    /// home that it replaces. It blocks.
+    pub(crate) fn advance(&self, voters: &[MeshKey]) -> io::Result<()> {
+        let has_term = self.is_being_promoted() && self.state().rule.shown().is_some();
+        if has_term && !self.is_marked_blank()? {
+            mark_damaged(&self.0.directory)?;
+        }
         let state = &mut *self.state();
         state.rule.advance(voters, draw());
         state.rule.shown().into_iter().for_each(|term| state.keep(self.sign(term)));
+        Ok(())
     }
 
     /// [`Marks::end_blankness_at`], whose syncs take along the next term and all that this home has learnt.
@@ -212,24 +331,29 @@ impl TermBook {
         let (disk, names) = (Folder::unlocked(&self.0.folder)?, &mut *self.0.names.lock());
         let (term, highest) = {
             let State { rule, highest, .. } = &*self.state();
-            // Only a newcomer is no longer blank before it has voted.
+            // Only a newcomer is no longer blank before it has voted. After the first epoch its key may have had a home.
             let is_first_home =
-                round.view().is_zero() && rule.highest(&self.0.key.mesh_key()) == Term::FIRST;
+                round == Round::zero() && rule.highest(&self.0.key.mesh_key()) == Term::FIRST;
             (if is_first_home { Term::FIRST } else { rule.next(draw()) }, highest.clone())
         };
-        self.create(&disk, names, &(Holding::Term(term), highest))?;
+        self.create(&disk, names, &Contents { own: Own::with(term), highest })?;
         if term > Term::FIRST && marks.highest() >= round {
             disk.sync()?;
         }
         marks.end_blankness_at(round)?;
-        let state = &mut *self.state();
-        state.rule.take(term);
-        state.keep(self.sign(term));
+        if let Some(name) = names.take(&self.missed()) {
+            disk.remove(&name).and_then(|()| disk.sync())?;
+        }
+        self.take(term);
         Ok(())
     }
 
     pub(crate) fn state(&self) -> parking_lot::MutexGuard<'_, State> {
         self.0.state.lock()
+    }
+
+    fn missed(&self) -> String {
+        format!("{MISSED}{}", self.0.key.mesh_key())
     }
 
     fn sign(&self, term: Term) -> SignedTerm {
@@ -241,7 +365,7 @@ impl TermBook {
         &self,
         disk: &Folder,
         present: &mut BTreeSet<String>,
-        (holding, highest): &Contents,
+        Contents { own: Own { holding, has_missed_handover }, highest }: &Contents,
     ) -> io::Result<BTreeSet<String>> {
         let own = match *holding {
             Holding::Nothing => None,
@@ -251,6 +375,7 @@ impl TermBook {
         let me = self.0.key.mesh_key();
         let others =
             highest.values().filter(|it| (it.key, Holding::Term(it.term)) != (me, *holding));
+        let own = own.into_iter().chain(has_missed_handover.then(|| self.missed()));
         let wanted = BTreeSet::from_iter(others.map(|it| format!("{TERM}{it}")).chain(own));
         for name in &wanted - present {
             through_an_outage(|| disk.create(&name))?;
@@ -272,8 +397,12 @@ impl State {
         }
     }
 
+    fn own(&self) -> Own {
+        Own { holding: self.rule.holding(), has_missed_handover: self.rule.has_missed_handover() }
+    }
+
     fn contents(&self) -> Contents {
-        (self.rule.holding(), self.highest.clone())
+        Contents { own: self.own(), highest: self.highest.clone() }
     }
 }
 
@@ -283,9 +412,12 @@ fn draw() -> Term {
     Term { promotions: 0, number, draw: rand::random() }
 }
 
-/// The key whose own term has this name.
+/// The key of whose home this name speaks.
 fn owner(name: &str) -> Option<MeshKey> {
-    Some(name.strip_prefix(OWN)?.parse::<SignedTerm>().ok()?.key)
+    match name.strip_prefix(MISSED) {
+        Some(key) => key.parse().ok(),
+        None => Some(name.strip_prefix(OWN)?.parse::<SignedTerm>().ok()?.key),
+    }
 }
 
 fn names_in(folder: &Path) -> io::Result<BTreeSet<String>> {

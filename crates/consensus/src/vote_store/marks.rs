@@ -2,7 +2,7 @@
 //!
 //! The highest *mark* is named after a round, and no vote that the engine has sent lies above it. One more file
 //! says that the disk is blank: it began empty or may have lost votes, and has not voted since. Another tells those
-//! two cases apart. It is never removed, and means nothing without the first.
+//! two cases apart. It goes only where the key can have lost no vote, and means nothing without the first.
 
 use std::{
     fs, io,
@@ -36,6 +36,16 @@ pub fn mark_restored(directory: &Path) -> io::Result<()> {
 /// The same for one that takes the place of a damaged one, whose validator is therefore no newcomer.
 pub fn mark_damaged(directory: &Path) -> io::Result<()> {
     create_in(directory, &[DAMAGED, BLANK])
+}
+
+/// Undoes what [`mark_damaged`] adds to [`mark_restored`]. Durable on return.
+pub(crate) fn forget_damage(directory: &Path) -> io::Result<()> {
+    let marks = directory.join(MARKS_FOLDER);
+    if !marks.join(DAMAGED).try_exists()? {
+        return Ok(());
+    }
+    let disk = Folder::unlocked(&marks)?;
+    disk.remove(DAMAGED).and_then(|()| disk.sync())
 }
 
 /// Whether its marks say that a vote may have been sent from it.

@@ -12,7 +12,9 @@ use std::{
 };
 
 use kestrel_chain::{BLANK_FILE, durable::sync_folder};
-use kestrel_consensus::{BLANK, MARKS_FOLDER, awaits_first_vote, has_signed_last_vote, has_voted};
+use kestrel_consensus::{
+    BLANK, MARKS_FOLDER, awaits_first_vote, change_key, has_signed_last_vote, has_voted,
+};
 use kestrel_ledger::MeshKey;
 
 use super::{
@@ -107,6 +109,7 @@ pub(super) fn name(folder: &Path, key: &MeshKey) -> io::Result<()> {
     for old in others(folder, key)? {
         // The engine cannot start from another signer's.
         move_votes(folder, &old.with_extension("votes"))?;
+        named_key(&old).map_or(Ok(()), |old| change_key(folder, &old, key))?;
         fs::rename(old, &file)?;
     }
     if !file.try_exists()? {

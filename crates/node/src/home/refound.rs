@@ -156,6 +156,8 @@ impl Home {
         data::name_state(&self.path, self.genesis.chain_id())?;
         Self::mark_founder(&self.path, &self.key.mesh_key())?;
         let mark = || {
+            // Its operator has chosen it as the key's first home on the new chain.
+            crate::standby::DeposedMark::of(self).set(false)?;
             fs::create_dir_all(&trust)?;
             File::create(self.founded_mark(self.genesis.chain_id()))?;
             [trust.clone(), self.chain_dir()].iter().try_for_each(|it| sync_folder(it))

@@ -7,7 +7,7 @@ use std::{
 };
 
 use commonware_consensus::types::{Epoch, Round};
-use kestrel_safety::{Attestation, Fence, Freshness};
+use kestrel_safety::{Attestation, Fence, Freshness, Office, Standing, Votes};
 
 use crate::{
     Setup,
@@ -196,10 +196,13 @@ impl Node {
             let epoch = self.epoch();
             self.first_epoch = epoch;
             self.wiped_in_office |= std::mem::take(&mut self.is_chain_blank) && is_in(epoch);
-            let may_have_voted = (self.tip > 0 && is_in(epoch_after(self.sets, self.tip - 1)))
-                || (self.wiped_in_office && !setup.wiped_look_new)
+            let is_in_office = self.tip > 0 && is_in(epoch_after(self.sets, self.tip - 1));
+            let has_lost_votes = (self.wiped_in_office && !setup.wiped_look_new)
                 || (self.is_damaged && !setup.damaged_look_new);
-            let is_newcomer = !may_have_voted || setup.counts_blank_claims;
+            let votes = Votes::of(self.fence.is_blank(), has_lost_votes);
+            let office = if is_in_office { Office::Held } else { Office::Awaited };
+            let is_newcomer = Standing::of(votes, false, office) == Standing::Newcomer
+                || setup.counts_blank_claims;
             self.fence.catch_up(Epoch::new(epoch as u64), is_newcomer);
         }
     }

@@ -1,7 +1,9 @@
 //! One home: the real [`Terms`], and what its disk says of votes.
 
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_safety::{Claim, Fence, Holding, Permission, Term, Terms, Witness};
+use kestrel_safety::{
+    Claim, Fence, Holding, Office, Permission, Standing, Term, Terms, Votes, Witness,
+};
 
 use crate::{Rule, Setup, world::KEYS};
 
@@ -45,7 +47,7 @@ impl Home {
             self.terms.hear(key, Witness { shown: None, is_blank: false, synced: None });
             return Some(());
         };
-        let mut witness = Witness { shown: None, is_blank: peer.is_blank, synced: None };
+        let mut witness = Witness { shown: None, is_blank: !peer.vouches(), synced: None };
         if setup.rule != Rule::NoTerms {
             peer.terms.admits(&self.key, self.terms.shown()).then_some(())?;
             for other in (0..KEYS).filter(|it| setup.rule != Rule::NoHearsay || *it == key) {
@@ -65,11 +67,11 @@ impl Home {
         voters: &[usize],
     ) -> Option<Opening> {
         peers.iter().try_for_each(|(key, peer)| self.hear(setup, *key, *peer))?;
-        let mut fence = Fence::new(self.key, self.signed(), self.is_blank);
+        let mut fence = Fence::new(self.key, self.signed(), !self.vouches());
         fence.catch_up(Epoch::zero(), false);
         for (key, peer) in peers {
             let signed = peer.map_or(round(0), Self::signed);
-            let ever_signed = peer.is_none_or(|it| !it.is_blank).then_some(signed);
+            let ever_signed = peer.is_none_or(Self::vouches).then_some(signed);
             fence.hear(*key, Claim { signed, ever_signed, timed_out: round(0) });
         }
         let is_open = |view| fence.permission(round(view), voters) == Permission::Everything;
@@ -77,6 +79,10 @@ impl Home {
             true => Opening::AgainstTheBlock,
             false => Opening::AboveTheBlock,
         })
+    }
+
+    fn vouches(&self) -> bool {
+        Standing::of(Votes::of(self.is_blank, true), self.terms.is_unsure(), Office::Held).vouches()
     }
 
     fn signed(&self) -> Round {

@@ -13,8 +13,10 @@ use tempfile::{TempDir, tempdir};
 
 use super::{Exchange, Telling};
 use crate::{
+    params::TICK,
+    roster::Roster,
     terms::{
-        book::{TermBook, forget_own_term},
+        book::{TermBook, change_key, forget_own_term},
         signed::SignedTerm,
     },
     transport::members::Members,
@@ -123,7 +125,7 @@ fn the_terms_of_other_keys_count_once_those_are_members_and_fill_no_disk_before(
     assert!(this.terms.hear(&key(1), telling(&[signed(4, SECOND)]), false));
     assert!(this.terms.book.is_saved());
     this.members.follow(&key(0), &genesis(5), None);
-    this.terms.until_entitled(|| None).now_or_never().unwrap();
+    this.terms.until_entitled(|| None).now_or_never().unwrap().unwrap();
     assert_eq!(this.terms.book.state().rule.highest(&node_key(4).mesh_key()), SECOND);
 }
 
@@ -168,7 +170,73 @@ fn a_standby_that_is_started_without_its_flag_waits_as_a_promotion_does() {
     let book = open(folder.path(), 0, false);
     assert!(book.is_being_promoted());
     book.force();
-    (0..2).for_each(|_| book.advance(&[node_key(0).mesh_key()]));
+    (0..2).for_each(|_| book.advance(&[node_key(0).mesh_key()]).unwrap());
     book.save().unwrap();
     assert!(matches!(open(folder.path(), 0, false).state().rule.holding(), Holding::Term(_)));
+}
+
+#[test]
+fn a_newcomer_outranks_the_home_that_its_key_had_before_it_left() {
+    let (old, new) = (home(0, false), home(0, true));
+    let marks = VoteStore::open(new.folder.path()).unwrap().marks;
+    new.terms.book.end_blankness_at(&marks, Round::new(Epoch::new(3), View::zero())).unwrap();
+    old.terms.book.learn_of_twin(new.terms.book.shown().unwrap());
+    assert!(old.terms.book.is_deposed());
+}
+
+#[test]
+fn what_a_home_has_missed_or_given_up_holds_for_its_key_and_no_other() {
+    let folder = tempdir().unwrap();
+    let ([own, other], folder) = ([0, 4].map(|it| node_key(it).mesh_key()), folder.path());
+    let standby = open(folder, 0, true);
+    standby.miss_handover();
+    standby.mark_votes_as_lacking().unwrap();
+    assert!(VoteStore::open(folder).unwrap().marks.is_damaged());
+
+    change_key(folder, &own, &other).unwrap();
+    let new = open(folder, 4, false);
+    assert!(
+        new.may_sign() && !new.is_unsure() && !VoteStore::open(folder).unwrap().marks.is_damaged()
+    );
+    new.begin(false);
+    new.save().unwrap();
+
+    change_key(folder, &other, &own).unwrap();
+    let back = open(folder, 0, false);
+    assert!(back.is_being_promoted() && back.has_missed_handover());
+}
+
+#[test]
+fn a_sound_disk_is_blank_by_the_time_that_it_holds_the_term_of_a_promotion() {
+    let folder = tempdir().unwrap();
+    let marks = VoteStore::open(folder.path()).unwrap().marks;
+    marks.end_blankness_at(Round::new(Epoch::zero(), View::new(7))).unwrap();
+    let book = open(folder.path(), 0, true);
+    book.promote();
+    for is_blank in [false, true] {
+        book.advance(&[node_key(0).mesh_key()]).unwrap();
+        assert_eq!([book.may_sign(), book.is_marked_blank().unwrap()], [is_blank; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_liar_that_keeps_raising_its_term_holds_up_no_promotion() {
+    let folder = tempdir().unwrap();
+    let book = open(folder.path(), 0, true);
+    book.promote();
+    book.force();
+    let terms = Exchange::new(book.clone(), node_key(0).mesh_key(), Members::default());
+    let lie = async {
+        for number in 1..400 {
+            book.save().unwrap();
+            book.learn(signed(3, Term { number, ..Term::FIRST }));
+            tokio::time::sleep(TICK).await;
+        }
+    };
+    let roster = Roster::first_of(&Committee::new(4, 100, Hash([0; 32])));
+    tokio::select! {
+        entitled = terms.until_entitled(|| Some(roster.clone())) => entitled.unwrap(),
+        () = lie => panic!("it waits for the liar's terms"),
+    }
+    assert!(open(folder.path(), 0, false).may_sign(), "its own is saved");
 }
