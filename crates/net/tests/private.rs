@@ -163,3 +163,20 @@ async fn a_validator_closes_itself_for_more_than_can_lie_and_goes_on_with_the_op
         assert_eq!(verdict.is_ok(), from == 3 || step < 2, "at step {step}");
     }
 }
+
+#[tokio::test]
+async fn a_private_node_that_reaches_none_of_its_validators_asks_its_callers_what_is_public() {
+    let (away, member) = (node(0, Some(&[])), node(1, Some(&[0])));
+    away.set_validators(["127.0.0.1:1".parse().unwrap()]);
+    member.set_validators([away.address().clone()]);
+    let is_found = || away.peers().iter().any(|it| it.connected && it.peer == *member.address());
+    let found = async {
+        while !is_found() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_mins(2), found).await.unwrap();
+    assert_eq!(call(&away, member.address(), ECHO.tells_nothing(), b"head").await, Ok(()));
+    assert_eq!(call(&away, member.address(), ECHO, SECRET).await, Err(NotAdmitted));
+    assert_eq!(call(&member, away.address(), ECHO, SECRET).await, Err(NotAdmitted));
+}
