@@ -56,9 +56,7 @@ def test() -> None:
         net.reach(net.height() + EPOCH + 2)
         second.start(second.binary)
         away = await_duty(second)
-        say(
-            f"{phase}: promotion {promotion:.1f} s, restart {plain:.1f} s, after a change {away:.1f} s"
-        )
+        say(f"{phase}: promotion {promotion:.1f} s, restart {plain:.1f} s, return {away:.1f} s")
 
     await_duty(first)
     end = threading.Event()

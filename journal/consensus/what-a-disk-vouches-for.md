@@ -87,6 +87,15 @@ restate the old marks, and tests with real processes cover the code that sets th
 - A promotion near a change waits for one more block.
 - Processes that started in the last moments of a set may ask again, at most 3 s later.
 
+`checker/upgrades/failovers.py` took a network of `d595354a` under 200 transfers a second through an upgrade and a rollback, one node at a time. All 286 blocks and 2,519 answers verified.
+It ran once, with a debug build of this release on four cores of a busy machine, and looks every 0.2 s:
+
+| Seconds until it votes | `d595354a` | Mixed | This release | Rolled back |
+|---|--:|--:|--:|--:|
+| A promotion | 5.5 | 5.8 | 5.8 | 5.6 |
+| A restart | 1.0 | 1.3 | 1.0 | 1.0 |
+| A return after a change | 0.9 | 1.0 | 1.0 | 1.0 |
+
 ## What is left
 
 - **A home in doubt takes over like a blank one** if f + 1 vouch and none knows of its successor. Those can only be newcomers that were down from before the failover, or liars' victims in a large set. It is then a takeover that is not on record, [as before](terms.md#what-is-left).
