@@ -29,7 +29,7 @@ Restoring every machine from last night's snapshot is an ordinary thing to do, a
 
 - **Doubt is blankness for one process.** It goes through the two rules that [blank disks](blank-disks.md) already have, so the signing rule and its model are unchanged. It writes no mark to the disk, or the operator's word could not be told from undoing real evidence.
 - **The word is a file that the running node renames.** A command that only set the mark would fail without a tmpfs, and for a service with private folders. The node deletes a request from before its start, which an image could have. Its engine then begins again, as when [unreadable votes come back](vote-log.md).
-- **`init` sets the first mark.** The file `newcomer` stays on the disk, and counts only with that mark. So `begin` is `vouch` for a home that has never run, and does nothing to any other. A script may repeat it.
+- **`init` sets the first mark,** but [no longer for a founder](../bugs/consensus/bug-loaded-state-vouched-for-a-founder.md). The file `newcomer` stays on the disk, and counts only with that mark. So `begin` is `vouch` for a home that has never run, and does nothing to any other. A script may repeat it.
 - **A follower sets its mark once it is current,** since it never votes. Otherwise a set of new validators that had each rebooted long ago would wait after one crash.
 - **Every failure of the tmpfs is a missing mark,** which is the safe case. The folder has a random name and mode 0700, so another user can neither take it first nor write to it. A place that is no tmpfs is left out, since `/run` in a container may be on the disk.
   The service has `/run/kestrel`, because its `RemoveIPC` empties `/dev/shm` at each stop. A start moves a mark there, and deletes the folders of homes that are gone.

@@ -20,6 +20,7 @@
 **Fix.** `HEIGHT-DIGEST.parity` has a CRC-32 for each page of 4 KiB, and the XOR of every sixteenth page. It is read only if the block's file fails, and the result counts only if it has the block's digest.
 `d595354a` passes over that name, and the next upgrade deletes what a rollback has left.
 
-**Cost.** One more file and one more thread for each vote's block. A large block that is lost as a whole on every voter still halts the chain.
+**Cost.** One more file and one more thread for each vote's block. A script that made the same calls to a busy disk, 100 times each way in turn, took a median of 5.5 ms in place of 2.8 for an empty block,
+and 5.7 in place of 5.4 for one of 3 MB. A node executes the block meanwhile, and we did not time that. A large block that is lost as a whole on every voter still halts the chain.
 
 **Tests.** `a_voted_block_outlasts_any_flipped_bit_and_the_loss_of_either_file`, and three properties in `chain/src/voted/parity.rs`.
