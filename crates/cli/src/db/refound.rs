@@ -77,7 +77,7 @@ impl Args {
             );
         }
         if is_founder && last.is_some() {
-            crate::setup::advise_founder(&self.home);
+            crate::validator::advise_founder(&self.home);
         }
         eprintln!("Start the node, give its clients the new genesis, and back up to a new folder.");
         Ok(())

@@ -1,6 +1,6 @@
 //! `kestrel validator vouch` and `begin`: the operator's word that a disk lacks no vote.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use kestrel_ledger::Genesis;
@@ -35,4 +35,12 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// The first state can be loaded again at any time, so it does not show that the chain is new.
+pub fn advise_founder(home: &Path) {
+    eprintln!(
+        "If this key has never voted on this chain, say so with: kestrel validator begin --home {}",
+        home.display()
+    );
 }
