@@ -1,12 +1,14 @@
 """Requests to several nodes. Whatever one returns is only its word, even for its shape."""
 
 import asyncio
+import base64
 import json
 import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
+from urllib.parse import unquote_to_bytes
 
 import aiohttp
 from yarl import URL
@@ -51,13 +53,17 @@ def parse(data: bytes) -> Json:
 class Node:
     def __init__(self, url: str, session: Callable[[], aiohttp.ClientSession]) -> None:
         try:
-            self._url = URL(url.rstrip("/"))
+            parsed = URL(url.rstrip("/"))
         except MALFORMED:
-            self._url = URL()
-        is_api = self._url.scheme in ("http", "https") and self._url.host
-        require(is_api and not set("?#@") & set(str(self._url.with_user(None))), "not an API's URL")
+            parsed = URL()
+        is_api = parsed.scheme in ("http", "https") and parsed.host
+        require(is_api and not set("?#@") & set(str(parsed.with_user(None))), "not an API's URL")
         # Without a user or a password, so that it can be shown.
-        self.url = str(self._url.with_user(None))
+        self.url = str(parsed.with_user(None))
+        # In UTF-8, like the other clients. aiohttp would take Latin-1, or quote it in an error.
+        login = unquote_to_bytes(f"{parsed.raw_user or ''}:{parsed.raw_password or ''}")
+        basic = f"Basic {base64.b64encode(login).decode()}"
+        self._login = {} if login == b":" else {"Authorization": basic}
         self._session, self._was_refused = session, False
         self.penalty_ends = 0.0
 
@@ -85,12 +91,12 @@ class Node:
 
     async def _exchange(self, path: str, body: Json) -> tuple[int, bytes]:
         # The time lets a node notice a pause that its own clocks hide.
-        headers = {"Accept": f"*/*;kestrel-time={now_ms()};kestrel-clock={CLOCK}"}
+        headers = {"Accept": f"*/*;kestrel-time={now_ms()};kestrel-clock={CLOCK}"} | self._login
         # A balancer may have a better node. One that is behind gives an empty list of handovers.
         if self._was_refused or path.startswith("/v1/handovers"):
             headers["Connection"] = "close"
         content: Json = {"data" if isinstance(body, bytes) else "json": body}
-        method, url, answer = "GET" if body is None else "POST", f"{self._url}{path}", bytearray()
+        method, url, answer = "GET" if body is None else "POST", f"{self.url}{path}", bytearray()
         try:
             # A node must not be able to send its client to another host, or off HTTPS.
             async with self._session().request(
