@@ -3,6 +3,7 @@
 //! Money moves by these files. Checksums guard their addresses, and a stated total their amounts.
 
 mod amount;
+mod cells;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -14,10 +15,11 @@ use std::{cmp::Reverse, fs::File, io::Read, path::Path};
 use amount::as_thousands;
 pub use amount::number;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+pub use cells::Cells;
 use encoding_rs_io::DecodeReaderBytes;
 use kestrel_ledger::{Address, AddressError};
 use rows::{Row, Rows};
-pub use text::{as_cell, from_cell};
+pub use text::{as_cell, check_cell, from_cell};
 pub use total::{Control, Tally};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -49,29 +51,7 @@ pub fn amounts(
     amounts_with_cells(path, name, control, |line, address, amount, _| each(line, address, amount))
 }
 
-/// The other cells of a row.
-pub struct Cells<'a>(&'a Header, &'a Row);
-
-impl Cells<'_> {
-    /// That in the column `name`, or nothing if there is no such column. No total guards it, so its row must fit.
-    pub fn get(&self, name: &str) -> Result<&str> {
-        let Self(Header { names, width, .. }, row) = self;
-        let mut places = (0..names.len()).filter(|it| names[*it].eq_ignore_ascii_case(name));
-        let Some(place) = places.next() else { return Ok("") };
-        ensure!(places.next().is_none(), "two columns are named `{name}`");
-        ensure!(
-            row.width() <= *width,
-            "it has more fields than the header: put its `{name}` in quotation marks"
-        );
-        ensure!(
-            !row.is_unended || place + 1 < row.width(),
-            "the file may be cut short within its last `{name}`: if it is whole, end it with a line break"
-        );
-        Ok(row.cell(place))
-    }
-}
-
-/// The same as [`amounts`], with those.
+/// The same as [`amounts`], with the other cells of each row.
 pub fn amounts_with_cells(
     path: &Path,
     name: &str,
@@ -96,7 +76,7 @@ pub fn amounts_with_cells(
             Ok(guess)
         })?;
         tally.add(amount);
-        each(row.last_line(), address, amount, Cells(header, row))
+        each(row.last_line(), address, amount, Cells { header, row })
     })?;
     control.check(tally)
 }
@@ -192,7 +172,7 @@ impl Header {
             bail!("two columns are named `{name}`");
         }
         let (address, amount) = (columns[0].1[0], columns.get(1).map(|it| it.1[0]));
-        let names = (0..row.width()).map(|it| row.cell(it).into()).collect();
+        let names = row.texts().collect();
         Ok(Some(Self { address, is_hex, amount, width: row.width(), names }))
     }
 

@@ -1,5 +1,8 @@
 //! The rows of `--csv`, and their results.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::HashSet, io, mem, path::Path};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
@@ -28,11 +31,14 @@ pub fn read(path: &Path, total: Option<u64>, is_saved: bool) -> Result<Rows> {
     let read = table::amounts_with_cells(path, "amount", control, |line, to, amount, cells| {
         ensure!(amount > 0, "a payment of 0 moves nothing: leave it out");
         ensure!(!to.is_anyones(), "anyone can spend from {to}, without a key");
-        let part = with_terms(Part::new(to, amount), &cells, &mut splits).unwrap_or_else(|flaw| {
+        let mut note = |flaw: Error| {
             rows.flaw
                 .get_or_insert_with(|| flaw.context(format!("line {line}")).context(unreadable()));
-            Part::new(to, amount)
-        });
+        };
+        // A row with a flaw keeps its terms, by which a run that an earlier build has saved is known.
+        check_terms(&cells).unwrap_or_else(&mut note);
+        let plain = Part::new(to, amount);
+        let part = with_terms(plain, &cells, &mut splits).map_err(note).unwrap_or(plain);
         rows.lines.push(line);
         rows.parts.push(part);
         Ok(())
@@ -48,16 +54,22 @@ struct Splits {
     seen: HashSet<String>,
 }
 
+fn check_terms(cells: &Cells<'_>) -> Result<()> {
+    cells.check("reference")?;
+    cells.check("split")?;
+    table::check_cell(&cells.get("reference"))
+}
+
 fn with_terms(part: Part, cells: &Cells<'_>, splits: &mut Splits) -> Result<Part> {
-    let name = cells.get("split")?;
-    let is_joined = mem::replace(&mut splits.last, name.into()) == name && !name.is_empty();
+    let name = cells.get("split");
+    let is_joined = mem::replace(&mut splits.last, name.clone()) == name && !name.is_empty();
     splits.parts = if is_joined { splits.parts + 1 } else { 1 };
     ensure!(splits.parts <= MAX_ROWS, "a split has at most {MAX_ROWS} rows");
     ensure!(
-        is_joined || name.is_empty() || splits.seen.insert(name.into()),
+        is_joined || name.is_empty() || splits.seen.insert(name),
         "the rows of one split must follow each other"
     );
-    Ok(Part { reference: table::from_cell(cells.get("reference")?)?, is_joined, ..part })
+    Ok(Part { reference: table::from_cell(&cells.get("reference"))?, is_joined, ..part })
 }
 
 /// A row is `paid` in a verified block, proven `never` to be, or else `open`: it may be paid, and the same command

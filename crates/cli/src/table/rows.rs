@@ -29,12 +29,29 @@ impl Row {
         self.fields.len()
     }
 
-    /// A field without the spaces around it, or nothing past the row's end. The parser leaves
+    /// A field that holds a word or a number, or nothing past the row's end. The parser leaves
     /// quotation marks that follow a space.
     pub fn cell(&self, place: usize) -> &str {
         let cell = self.fields.get(place).unwrap_or_default();
-        let cell = str::from_utf8(cell).unwrap_or("\u{fffd}").trim();
-        cell.strip_prefix('"').and_then(|it| it.strip_suffix('"')).map_or(cell, str::trim)
+        let cell = trim(str::from_utf8(cell).unwrap_or("\u{fffd}"));
+        within_quotes(cell).map_or(cell, trim)
+    }
+
+    /// The fields as text. One loses quotation marks only if they enclose it as CSV prescribes, whereas the parser also
+    /// drops those of `"Blue" lot`.
+    pub fn texts(&self) -> impl Iterator<Item = String> {
+        let is_delimiter = |it: &u8| *it == self.delimiter;
+        let mut pieces = self.text.split(is_delimiter);
+        self.fields.iter().map(move |parsed| {
+            // It has kept the delimiters that were quoted in it.
+            let own = Vec::from_iter(pieces.by_ref().take(parsed.split(is_delimiter).count()));
+            let written = own.join(&self.delimiter);
+            let written = String::from_utf8_lossy(&written);
+            match within_quotes(trim(&written)) {
+                Some(it) if !it.replace("\"\"", "").contains('"') => trim(it).replace("\"\"", "\""),
+                _ => trim(&written).into(),
+            }
+        })
     }
 
     pub fn lines(&self) -> impl Iterator<Item = &[u8]> {
@@ -49,6 +66,15 @@ impl Row {
     pub fn is_closed(&self) -> bool {
         !self.text.ends_with(b"\n")
     }
+}
+
+/// A byte order mark is found within a file if a line was put before it.
+fn trim(field: &str) -> &str {
+    field.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}')
+}
+
+fn within_quotes(field: &str) -> Option<&str> {
+    field.strip_prefix('"')?.strip_suffix('"')
 }
 
 pub struct Rows<R> {

@@ -22,10 +22,21 @@ pub fn as_cell(reference: Option<Reference>) -> String {
     Vec::from_iter(reference.as_ref().map_or("", Reference::as_str).split(';').map(mark)).join(";")
 }
 
-/// The inverse. A cell needs no apostrophe, unless it looks like a long number that a spreadsheet has rounded.
-pub fn from_cell(cell: &str) -> Result<Option<Reference>> {
-    let is_rounded = cell.contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok();
+/// Fails for what a spreadsheet writes in place of a reference. With an apostrophe before it, it is meant.
+pub fn check_cell(cell: &str) -> Result<()> {
+    let number = cell.replace(',', ".").replace('e', "E");
+    let is_rounded = number.contains("E+") && number.parse::<f64>().is_ok();
     ensure!(!is_rounded, "a spreadsheet has rounded the reference to {cell}: put ' before it");
+    let is_error = cell == "#N/A" || cell.starts_with('#') && cell.ends_with(['!', '?']);
+    ensure!(
+        !is_error && !cell.starts_with("=\""),
+        "the reference {cell:?} is a spreadsheet's error or formula: write the text itself, with ' before it"
+    );
+    Ok(())
+}
+
+/// The inverse of [`as_cell`]. A cell needs no apostrophe.
+pub fn from_cell(cell: &str) -> Result<Option<Reference>> {
     let parts =
         cell.split(';').map(|it| it.strip_prefix('\'').filter(|it| needs_mark(it)).unwrap_or(it));
     Ok(Some(Vec::from_iter(parts).join(";").parse()?).filter(|it| *it != Reference::NONE))
@@ -51,6 +62,11 @@ mod tests {
             assert_eq!(from_cell(cell).unwrap(), text.parse().ok());
         }
         assert_eq!(from_cell("007").unwrap(), "007".parse().ok());
-        assert!(["1.2E+11", "1,2E+11", "caf\u{e9}"].iter().all(|it| from_cell(it).is_err()));
+        assert!(from_cell("caf\u{e9}").is_err());
+        for text in ["1.2E+11", "1,2E+11", "1.2e+17", "#N/A", "#REF!", "#NAME?", "=\"007\""] {
+            assert!(check_cell(text).is_err(), "{text}");
+            check_cell(&as_cell(text.parse().ok())).unwrap();
+        }
+        assert!(["#4711", "12e5", "Thanks!"].iter().all(|it| check_cell(it).is_ok()));
     }
 }
