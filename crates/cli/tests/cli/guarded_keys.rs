@@ -72,16 +72,58 @@ fn a_key_is_encrypted_in_place_as_openssl_does_it_and_opens_only_with_its_passph
     assert_ne!(a, d);
 }
 
+/// Defines `f`, a signing program with OpenSSL and the key `a.pem`. Gives that key in hex too.
+fn signer_with_openssl(shell: &Shell) -> (&'static str, String) {
+    let f = "f() { cat > input; if [ $1 = sign ]; then openssl pkeyutl -sign -rawin -inkey a.pem -in input; \
+             else openssl pkey -in a.pem -pubout -outform DER | tail -c 32; fi | od -An -v -tx1; }";
+    let made = format!("openssl genpkey -algorithm ed25519 -out a.pem; {f}; f address < /dev/null");
+    (f, sh(shell, &made).unwrap().replace([' ', '\n'], ""))
+}
+
+#[test]
+fn a_passphrase_is_read_from_a_pipe_that_stays_open() {
+    let shell = Shell::new();
+    // The shell and the command hold the pipe open for writing.
+    let line = "mkfifo pipe; exec 3<> pipe; echo sesame >&3; export KESTREL_PASSPHRASE_FILE=pipe";
+    let keygen = format!("timeout 60 {:?} keygen --encrypt a.key", env!("CARGO_BIN_EXE_kestrel"));
+    let address = sh(&shell, &format!("{line}; {keygen}")).unwrap();
+    let again = "printf sesame | KESTREL_PASSPHRASE_FILE=/dev/stdin kestrel address a.key";
+    assert_eq!(sh(&shell, again), Ok(address));
+}
+
+#[test]
+fn a_signer_is_done_when_it_exits_although_its_agent_keeps_its_output_open() {
+    let shell = Shell::new();
+    let (f, key) = signer_with_openssl(&shell);
+    let agent = "(for i in $(seq 600); do [ -e a.pem ] || exit; sleep 0.1; done; touch outwaited) 2> /dev/null &";
+    let ask = |then| {
+        sh(&shell, &format!("kestrel address --hex --signer '{f}; g() {{ {agent} {then}; }}; g'"))
+    };
+    assert_eq!(ask("f $1"), Ok(key));
+    assert!(ask("echo 12").unwrap_err().contains("must print 64 hex digits"));
+    assert!(!shell.path("outwaited").exists());
+}
+
+#[test]
+fn no_address_is_shown_for_which_the_signer_cannot_sign() {
+    let shell = Shell::new();
+    let (f, _) = signer_with_openssl(&shell);
+    shell.ok("keygen other.key");
+    let other = shell.ok("address --hex other.key");
+    let signer = format!("{f}; g() {{ [ $1 = sign ] && f sign || echo {}; }}; g", other.trim());
+    let said = sh(&shell, &format!("kestrel address --signer '{signer}'")).unwrap_err();
+    assert!(said.contains("cannot sign for the key"), "{said}");
+}
+
 #[test]
 fn a_signer_that_fails_is_not_believed_and_its_line_is_not_quoted() {
     let shell = Shell::new();
-    let address = shell.ok("keygen a.key");
-    let key = shell.ok("address --hex a.key");
+    let (f, key) = signer_with_openssl(&shell);
     let ask = |code| {
-        let signer = format!("f() {{ echo {key}; return {code}; }}; PIN=sesame f");
-        sh(&shell, &format!("kestrel address --signer '{signer}'"))
+        let signer = format!("{f}; g() {{ f $1; return {code}; }}; PIN=sesame g");
+        sh(&shell, &format!("kestrel address --hex --signer '{signer}'"))
     };
-    assert_eq!(ask(0), Ok(address));
+    assert_eq!(ask(0), Ok(key));
     let error = ask(1).unwrap_err();
     assert!(error.contains("failed") && !error.contains("sesame"), "{error}");
 }
@@ -121,6 +163,13 @@ fn a_node_runs_on_a_credential_and_a_device_pays_once_and_governs() {
         "--signer '{}/../../deploy/pkcs11-signer {MODULE} bank 01'",
         env!("CARGO_MANIFEST_DIR")
     );
+    for (id, kind) in [("02", "EC:prime256v1"), ("03", "rsa:2048")] {
+        let made = "--token-label bank --login --pin 1234 --keypairgen --key-type";
+        sh(shell, &format!("pkcs11-tool --module {MODULE} {made} {kind} --id {id}")).unwrap();
+        let other = signer.replace("bank 01", &format!("bank {id}"));
+        let said = sh(shell, &format!("kestrel address {other}")).unwrap_err();
+        assert!(said.contains("is not an Ed25519 key"), "{said}");
+    }
     let (device, payee) =
         (sh(shell, &format!("kestrel address {signer}")).unwrap(), shell.ok("keygen payee.key"));
     let payee = payee.trim();

@@ -82,14 +82,25 @@ fn named_file() -> Option<PathBuf> {
 fn given() -> io::Result<Option<Passphrase>> {
     let mut last = LAST.lock();
     if let (None, Some(file)) = (&*last, named_file()) {
-        let mut text = Zeroizing::new(Vec::with_capacity(LONGEST as usize + 1));
-        File::open(&file).and_then(|it| it.take(LONGEST + 1).read_to_end(&mut text)).map_err(
-            |it| other(&format!("cannot read the passphrase in {}: {it}", file.display())),
-        )?;
-        let line = text.split(|it| b"\r\n".contains(it)).next().unwrap_or_default();
-        *last = Some(checked(line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).into())?);
+        let line = first_line(&file).map_err(|it| {
+            other(&format!("cannot read the passphrase in {}: {it}", file.display()))
+        })?;
+        *last = Some(checked(line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).into())?);
     }
     Ok(last.clone())
+}
+
+/// It reads no further, since a pipe may stay open.
+#[expect(clippy::unbuffered_bytes, reason = "a buffer would keep a copy of the secret")]
+fn first_line(file: &Path) -> io::Result<Passphrase> {
+    let mut line = Zeroizing::new(Vec::with_capacity(LONGEST as usize + 1));
+    for byte in File::open(file)?.take(LONGEST + 1).bytes() {
+        match &byte? {
+            it if b"\r\n".contains(it) => break,
+            it => line.push(*it),
+        }
+    }
+    Ok(line)
 }
 
 fn typed(prompt: &str) -> io::Result<Passphrase> {
