@@ -11,12 +11,19 @@ const write = (file, json) => {
 };
 const json = (file) => JSON.parse(read(file));
 const { env } = process;
-const lines = read("customers.txt").trim().split("\n").map((line) => line.split(" "));
-const customers = new Map(lines.map(([name, address]) => [parseAddress(address), name]));
+const customers = new Map();
+for (const line of read("customers.txt").match(/\S.*/g) ?? []) {
+  const [, name, word] = line.match(/^([^\ufffd]*?)\s+([!-~]+)\s*$/) ?? [];
+  if (!name || (customers.get(parseAddress(word)) ?? name) !== name)
+    throw new Error(`customers.txt: ${JSON.stringify(line)} is not a name and an address of its own, in UTF-8`);
+  customers.set(parseAddress(word), name);
+}
 const genesis = json(env.KESTREL_GENESIS);
 const ended = genesis.continues?.ancestors ?? [];
 const chains = [...ended, genesis].map((it) => it.chain_id);
 const start = { chain_id: chains[0], ...json("start.json") };
+// The start may be in a block that a refounding has made void.
+start.height = Math.min(start.height, ended.find((it) => it.chain_id === start.chain_id)?.height ?? Infinity);
 const open = (file) => ({
   ...{ chain: chains[0], searches: {}, unsearched: [] },
   ...(existsSync(file) ? json(file) : { chain: start.chain_id, height: start.height, credit: {}, customers: [...customers] }),
@@ -45,9 +52,11 @@ for (const [address, name] of known) if (!customers.has(address)) customers.set(
 for (const address of customers.keys()) if (!known.has(address)) searches[address] = { top: books.height };
 books.customers = [...customers];
 
+// What an address pays to itself, as a cancel does, is no deposit.
+const deposits = (transfers) => transfers.filter(({ from, to }) => from !== to);
 const resume = (client) => client.watch(customers.keys(), books.height + 1, { after: books.hash, chain: books.chain });
 function take({ height, hash, timestamp, transfers }) {
-  for (const { to, amount } of transfers) credit(customers.get(to), amount);
+  for (const { to, amount } of deposits(transfers)) credit(customers.get(to), amount);
   return Object.assign(books, { height, hash, hashed: height, timestamp });
 }
 
@@ -91,7 +100,7 @@ async function search() {
     const height = open.reduce((most, address) => Math.max(most, searches[address].next), 0);
     const paid = new Map(open.filter((it) => searches[it].next === height).map((it) => [it, 0n]));
     const { value } = await client.watch(paid.keys(), height, { chain: books.chain })[Symbol.asyncIterator]().next();
-    for (const { to, amount } of value.transfers) if (paid.has(to)) paid.set(to, paid.get(to) + amount);
+    for (const { to, amount } of deposits(value.transfers)) if (paid.has(to)) paid.set(to, paid.get(to) + amount);
     for (const [address, amount] of paid) {
       if (amount > 0n && height <= searches[address].top) credit(customers.get(address), amount);
       note(address, height - 1, BigInt(searches[address].left) - amount);

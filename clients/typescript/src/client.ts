@@ -41,9 +41,14 @@ export class Client extends Reading {
   readonly #together = new Map<AbortSignal | undefined, Sending[]>();
   readonly #suspects = new Set<Http>();
 
-  /** The most that a payment takes from its sender. It is less if another makes the account first. */
-  async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
-    return this.#cost(partsOfAll([{ to, amount }]), false, 0n, options);
+  /** The most that a payment with these options takes from its sender. It is less if another makes the account first. */
+  async cost(
+    to: Address,
+    amount: bigint,
+    options: PrepareOptions & { reference?: string } = {},
+  ): Promise<bigint> {
+    const parts = partsOfAll([{ to, amount, reference: options.reference }]);
+    return this.#cost(parts, options.withinMs !== undefined, 0n, options);
   }
 
   /** The most that `from` can pay `to` now: its balance less the fees, which may be 0. It takes a poll. */

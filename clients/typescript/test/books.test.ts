@@ -9,21 +9,24 @@ import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { byAddress, byReference } from "./guide.js";
 
-/** Each block up to `top` pays 5 to each address. The watch ends there, and with it the program. */
+/** Each block up to `top` pays 5 to each address, which may also pay itself. The watch ends there, and with it the program. */
 const CLIENT = `const chains = JSON.parse(process.env.CHAINS);
   exports.parseAddress = (address) => address;
   exports.Client = class {
     checkpoint = {};
     constructor({ genesis }) {
-      Object.assign(this, { id: genesis.chain_id, fork: Infinity, held: 0 }, chains[genesis.chain_id]);
+      Object.assign(this, { id: genesis.chain_id, fork: Infinity, held: 0, own: [] }, chains[genesis.chain_id]);
     }
     async account() {}
     async accounts(addresses) {
       const balance = BigInt(this.held + 5 * this.top);
-      return addresses.map(() => ({ height: this.top, balance, nonce: 0n }));
+      return addresses.map(() => ({ height: this.top, balance, nonce: BigInt(this.own.length) }));
     }
     async *watch(addresses, height, { after, chain }) {
-      const transfers = [...addresses].map((to) => ({ to, amount: 5n, reference: "a" }));
+      const transfers = [...addresses].flatMap((to) => [
+        { from: "payer", to, amount: 5n, reference: "a" },
+        ...this.own.map(([amount, reference]) => ({ from: to, to, amount: BigInt(amount), reference })),
+      ]);
       const hash = (height) => (height < this.fork ? this.id : "fork") + height;
       if (chain !== this.id || (after && after !== hash(height - 1))) throw new Error("bad_resume");
       for (; height <= this.top; height++) {
@@ -44,13 +47,14 @@ type Chain = {
   continues?: number;
   held?: number;
   old?: Chain;
+  own?: [amount: number, reference?: string][];
 };
 
 /** Gives a function that runs the program once, and returns its books and its complaints. */
 function exchange(t: TestContext, books?: object, { program } = byAddress) {
   const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
   t.after(() => rmSync(cwd, { recursive: true }));
-  const write = (name: string, text: string) => writeFileSync(resolve(cwd, name), text);
+  const write = (name: string, text: string | Buffer) => writeFileSync(resolve(cwd, name), text);
   mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
   write("node_modules/kestrel-client/index.js", CLIENT);
   write("deposits.mjs", program);
@@ -60,7 +64,7 @@ function exchange(t: TestContext, books?: object, { program } = byAddress) {
   write("old.json", '{"chain_id": "old"}');
   if (books) write("books.json", JSON.stringify(books));
   const read = (name: string) => JSON.parse(readFileSync(resolve(cwd, name), "utf8"));
-  const run = async (customers: string, chain: Chain, books?: object) => {
+  const run = async (customers: string | Buffer, chain: Chain, books?: object) => {
     if (books) write("books.json", JSON.stringify(books));
     write("customers.txt", customers);
     const { continues: height, old } = chain;
@@ -75,7 +79,7 @@ function exchange(t: TestContext, books?: object, { program } = byAddress) {
     const { stderr } = await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
     return { ...read("books.json"), stderr };
   };
-  return Object.assign(run, { read });
+  return Object.assign(run, { read, write });
 }
 
 test("the guide's program credits a customer of any name, also after a restart", async (t) => {
@@ -156,6 +160,52 @@ for (const [name, guide] of Object.entries({ byAddress, byReference })) {
     assert.deepEqual((await run("ann a", { ...later, top: 3 })).credit, { ann: "35" });
   });
 }
+
+for (const [name, guide] of Object.entries({ byAddress, byReference })) {
+  test(`${name}: a start and books that name no chain, as d595354a wrote them, are of the first`, async (t) => {
+    const run = exchange(t, undefined, guide);
+    run.write("start.json", '{"height": 0}');
+    const books = { ...(await run("ann a", { top: 3 })), chain: undefined };
+    assert.deepEqual((await run("ann a", { top: 2, continues: 3 }, books)).credit, { ann: "25" });
+  });
+
+  test(`${name}: books can be counted anew from a start that a refounding has made void`, async (t) => {
+    const run = exchange(t, undefined, guide);
+    run.write("start.json", '{"height": 7, "chain_id": "old"}');
+    assert.deepEqual((await run("ann a", { top: 2, continues: 3 })).credit, { ann: "10" });
+  });
+
+  test(`${name}: a customer's name is all before the last word, or the line is refused`, async (t) => {
+    const run = exchange(t, undefined, guide);
+    const { credit } = await run("\ufeffMary Smith\t a \r\n\r\nJohn Smith b\r\n", { top: 1 });
+    assert.deepEqual(credit, {
+      "Mary Smith": "5",
+      ...(guide === byAddress && { "John Smith": "5" }),
+    });
+    const encoded = [Buffer.from("M\u00fcller a", "latin1"), Buffer.from("ann a\n", "utf16le")];
+    for (const customers of ["ann a\nbob a", "ann", ...encoded])
+      await assert.rejects(run(customers, { top: 2 }), /customers.txt: ".*" is not a name/);
+    assert.equal(run.read("books.json").height, 1);
+  });
+}
+
+test("a cancel of a sweep is no deposit, whether it is watched or found by a search", async (t) => {
+  const run = exchange(t);
+  await run("ann a", { top: 2, own: [[1]] });
+  const { credit } = await run("ann a\ncy c", { top: 3, own: [[1]] });
+  assert.deepEqual(credit, { ann: "15", cy: "15" });
+});
+
+test("what the wallet pays to itself is credited or unmatched, unless it is a cancel", async (t) => {
+  const run = exchange(t, undefined, byReference);
+  const own: Chain["own"] = [[1], [1, "typo"], [20], [300, "a"]];
+  const { credit, unmatched } = await run("ann a", { top: 1, own });
+  assert.deepEqual(credit, { ann: "305" });
+  assert.deepEqual(
+    unmatched.map((it: { amount: string }) => it.amount),
+    ["1", "20"],
+  );
+});
 
 test("a new address is named if it may have been paid before the refounding", async (t) => {
   for (const [held, named] of [

@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -63,6 +63,19 @@ export class Network {
 
   kill(node: number): void {
     this.#nodes[node]!.kill("SIGKILL");
+  }
+
+  /** Moves the validators to a new chain, on a backup of the follower. That stays on the old one, whose genesis is then `old.json`. */
+  async refound(): Promise<void> {
+    await this.cli("db backup --home net/node4 backup");
+    const validators = this.#nodes.slice(0, 4);
+    await Promise.all(validators.map((node) => node.kill("SIGKILL") && once(node, "exit")));
+    renameSync(this.path("net/genesis.json"), this.path("old.json"));
+    writeFileSync(this.path("net/genesis.json"), await this.cli("genesis --continue backup"));
+    for (const node of validators.keys()) {
+      await this.cli(`db refound --home net/node${node} --genesis net/genesis.json backup`);
+      this.run(node);
+    }
   }
 
   path(name: string): string {
