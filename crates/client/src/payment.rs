@@ -27,9 +27,9 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     bundle::Part,
     proposal::Proposal,
-    record::{Originals, Record},
+    record::Record,
     row::Row,
-    run::Run,
+    run::{Originals, Run},
     signer::Signer,
 };
 use crate::{Error, InvalidPayment, Verified, VerifyingClient, params::STALE_ANSWER_SECONDS};

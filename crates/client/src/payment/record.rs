@@ -1,17 +1,8 @@
 //! Saving payments before they are sent.
 
-use std::{io, ops::RangeInclusive};
+use std::io;
 
-use super::Run;
-
-/// Nonces of a key that all went to payments as they were first signed, and so to no successor.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Originals {
-    /// With both ends.
-    pub nonces: RangeInclusive<u64>,
-    /// The block that used the last of them.
-    pub height: u64,
-}
+use super::{Originals, Run};
 
 /// Where a [`Run`] is kept, such as a file or a row of a database.
 pub trait Record {

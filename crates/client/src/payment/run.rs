@@ -4,13 +4,22 @@
 //! the same order, so they pay once between them. The JSON is that of the files of `kestrel send --once`,
 //! and must stay readable.
 
-use std::iter::once;
+use std::{iter::once, ops::RangeInclusive};
 
 use kestrel_ledger::{Ancestor, ChainId, Checkpoint, Digest, Genesis};
 use serde::{Deserialize, Serialize};
 
-use super::{Originals, Part, Row, Settlement, Signer};
+use super::{Part, Row, Settlement, Signer};
 use crate::{Ending, Error, RunError};
+
+/// Nonces of a key that all went to payments as they were first signed, and so to no successor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Originals {
+    /// With both ends.
+    pub nonces: RangeInclusive<u64>,
+    /// The block that used the last of them.
+    pub height: u64,
+}
 
 /// One or more payments of one sender, each of which is made once. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
