@@ -1,6 +1,6 @@
 //! The blocks that a validator voted for, and that are in no archive.
 
-use std::{collections::BTreeSet, fs, slice, time::Duration};
+use std::{collections::BTreeSet, fs, path::Path, slice, time::Duration};
 
 use kestrel_ledger::{Action, Block, Header, testing};
 
@@ -20,18 +20,28 @@ async fn a_voted_block_outlasts_any_flipped_bit_and_the_loss_of_either_file() {
     node.chain.keep_voted(block.clone()).await.unwrap();
     let file = node.dir.path().join(format!("voted/1-{}", block.digest()));
     let is_kept = async || node.chain.voted_block(block.digest()).await.as_ref() == Some(&block);
-    for file in [file.with_extension("parity"), file] {
-        let Ok(sound) = fs::read(&file) else { continue };
+    let flip_each_byte = async |file: &Path| {
+        let sound = fs::read(file).unwrap();
         for at in 0..sound.len() {
             let mut bytes = sound.clone();
             bytes[at] ^= 1 << (at % 8);
-            fs::write(&file, bytes).unwrap();
+            fs::write(file, bytes).unwrap();
             assert!(is_kept().await, "byte {at} of {}", file.display());
         }
-        fs::remove_file(&file).unwrap();
-        assert!(is_kept().await, "without {}", file.display());
-        fs::write(&file, sound).unwrap();
+        fs::write(file, sound).unwrap();
+    };
+    flip_each_byte(&file).await;
+    let mut files = file.parent().unwrap().read_dir().unwrap().map(|it| it.unwrap().path());
+    let parity = files.find(|it| *it != file).unwrap();
+    flip_each_byte(&parity).await;
+    for lost in [&file, &parity] {
+        fs::remove_file(lost).unwrap();
+        assert!(is_kept().await, "without {}", lost.display());
+        node.chain.keep_voted(block.clone()).await.unwrap();
     }
+    // As a power cut can leave it.
+    fs::write(parity, "").unwrap();
+    flip_each_byte(&file).await;
 }
 
 /// No consensus runs here, and no backfill is allowed to the voters, as in a node that is retired,
