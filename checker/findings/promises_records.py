@@ -562,7 +562,8 @@ class Judge(common.Judge):
                 if it["status"] != 404 or it["node"] != self.setup["standby"]:
                     self.refuses("P193", it)
                 continue
-            top = max([span["to"] for span in reply["searched"]], default=0)
+            ends = [span["to"] for span in reply["searched"]]
+            top = max(ends + [one["height"] for one in reply["payments"]], default=0)
             if top > self.top:
                 continue
             low = position(query.get("after", "0"), 65535)

@@ -57,7 +57,10 @@ async def a_split_has_receipts_and_a_statement(network, client):
 
     statement = await client.statement(key.address, last=2, anchors=[first])
     assert [it.balance for it in statement.lines] == [FUNDS - 323, FUNDS - 331]
-    assert (statement.opening, statement.complete_above) == (FUNDS - 301, first.height)
+    # The split's first part is left out of its block.
+    assert (statement.opening, statement.complete_above) == (FUNDS - 301, paid.height)
+    all_three = await client.statement(key.address, last=3, anchors=[first])
+    assert all_three.complete_above == first.height
     assert (await client.statement(key.address, last=2)).complete_above is None
     whole = await client.statement(shop)
     assert (whole.opening, whole.complete_above, len(whole.lines)) == (0, 0, 2)

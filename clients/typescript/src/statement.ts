@@ -32,7 +32,7 @@ export interface Statement {
   proven: Account;
   /** The same, to save for the next statement. */
   anchor: Anchor;
-  /** Proven: no payment above this height is missing, so the balances there are right too. */
+  /** Proven: the lines have every payment above this height, up to `toHeight`, with the right balance. */
   completeAbove: number | undefined;
   /** The blocks that the lines are from. With `last`, the lowest may have more. */
   fromHeight: number;
@@ -93,6 +93,8 @@ export class Walk {
   readonly #anchors: Anchor[];
   #isProven = true;
   #completeAbove: number | undefined;
+  /** The height of the newest row that is older than the lines. */
+  #leftOut = 0;
 
   constructor(
     readonly trust: Trust,
@@ -163,6 +165,7 @@ export class Walk {
       if (isLine) this.#lines.push({ ...row, isProven, balance: this.#known });
       this.#undo(row);
       if (isLine || row.height > this.#last) this.#opening = this.#known;
+      else this.#leftOut ||= row.height;
     });
     [this.#reached, this.lowest] = [reached, height!];
     this.#meetAnchors(place ? height! : height! - 1);
@@ -230,7 +233,10 @@ export class Walk {
     return {
       proven,
       anchor,
-      completeAbove: this.#completeAbove,
+      completeAbove:
+        this.#completeAbove === undefined
+          ? undefined
+          : Math.max(this.#completeAbove, this.#leftOut),
       fromHeight,
       toHeight,
       lines,

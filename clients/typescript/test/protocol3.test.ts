@@ -70,7 +70,10 @@ describe("protocol 3", { concurrency: true }, () => {
       { anchors },
     );
     const spent = [opening, ...lines.map((it) => it.balance)].map((it) => proven.balance - it!);
-    assert.deepEqual([spent, completeAbove], [[301n, 323n, 331n], anchor.height]);
+    // The split's first part is left out of its block.
+    assert.deepEqual([spent, completeAbove], [[301n, 323n, 331n], height]);
+    const all = await client.statement(key.address, { last: 3 }, { anchors });
+    assert.equal(all.completeAbove, anchor.height);
     assert.equal((await client.statement(key.address, { last: 2 })).completeAbove, undefined);
     assert.equal((await client.statement(shop, { fromHeight: 1 })).completeAbove, 0);
     await assert.rejects(client.statement(shop, { last: 1 }, { anchors }), /another account/);

@@ -14,7 +14,7 @@ use std::{
 };
 
 use kestrel_disk::Disk;
-use kestrel_ledger::{BLOCK_TIME, Tip, TransferId};
+use kestrel_ledger::{BLOCK_TIME, ChainId, Tip, TransferId};
 use kestrel_work::blocking;
 use rangemap::RangeInclusiveSet;
 use table::{BLOCKS, Draft, Table};
@@ -76,8 +76,8 @@ impl TransferIndex {
     ///
     /// What a restart has lost is indexed on the caller's threads first, since clients wait for that.
     pub async fn run(self, background: Handle) {
-        let disk = self.disk.clone();
-        let tables = blocking(move || open_tables(&*disk)).await;
+        let (disk, chain) = (self.disk.clone(), *self.chain.genesis().chain_id());
+        let tables = blocking(move || open_tables(&*disk, &chain)).await;
         self.contents.send_modify(|contents| tables.into_iter().for_each(|it| contents.add(it)));
         // A draft was lost, and newer blocks go first.
         for _ in 0..2 * BLOCKS {
@@ -230,7 +230,7 @@ impl TransferIndex {
         let expired = tables.iter().filter(|it| it.heights().iter().all(|&height| height < lowest));
         expired.for_each(|table| self.discard(table));
         if draft.is_full() {
-            let table = draft.write(&*self.disk)?;
+            let table = draft.write(&*self.disk, self.chain.genesis().chain_id())?;
             self.contents.send_modify(|contents| {
                 contents.draft = Draft::default();
                 contents.add(table);
@@ -271,10 +271,11 @@ impl Contents {
     }
 }
 
-/// The tables on `disk`. Those that cannot be read are deleted.
-fn open_tables(disk: &dyn Disk) -> Vec<Table> {
-    let open =
-        |name: &String| Table::open(disk, name).inspect_err(|_| drop(disk.remove(name))).ok();
+/// The chain's tables on `disk`. Those of another, and those that cannot be read, are deleted.
+fn open_tables(disk: &dyn Disk, chain: &ChainId) -> Vec<Table> {
+    let open = |name: &String| {
+        Table::open(disk, name, chain).inspect_err(|_| drop(disk.remove(name))).ok()
+    };
     disk.list()
         .unwrap_or_default()
         .iter()

@@ -1,13 +1,22 @@
 //! `kestrel statement`.
 
-use std::{io, num::NonZeroUsize, path::PathBuf};
+mod anchors;
+mod month;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    num::NonZeroUsize,
+    os::fd::AsFd,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_client::{AccountPayment, Line, Period, Statement, VerifyingClient};
-use kestrel_ledger::{Account, Address, Anchor, ChainId, Genesis, decimal};
-use serde::{Deserialize, Serialize};
+use kestrel_client::{AccountPayment, Line, Period, Statement};
+use kestrel_ledger::{Address, Genesis};
 use time::Date;
 
+use self::{anchors::Anchors, month::Progress};
 use crate::{params::LOOKUP_TIMEOUT, remote::Remote, send::files, table::as_cell, utc::utc};
 
 const COLUMNS: [&str; 10] = [
@@ -22,31 +31,19 @@ const COLUMNS: [&str; 10] = [
     "id",
     "reference",
 ];
-/// Without a period or an anchor, a statement has so many of the newest payments.
+/// Without a period or an earlier run, a statement has so many of the newest payments.
 const NEWEST: usize = 50;
-
-/// A proven value of an account, in the file of `--anchors`.
-#[derive(Serialize, Deserialize)]
-struct Saved {
-    chain_id: ChainId,
-    address: Address,
-    height: u64,
-    #[serde(with = "decimal")]
-    balance: u64,
-    #[serde(with = "decimal")]
-    nonce: u64,
-}
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("period").args(["last", "month", "from_height"])))]
 pub struct Args {
     /// An address that starts with kes1, or bare hex
     address: Address,
-    /// So many of the newest payments [default: all since the newest anchor, or else 50]
+    /// So many of the newest payments [default: all since those that runs with these anchors have printed, or else 50]
     #[arg(long, value_name = "N")]
     last: Option<NonZeroUsize>,
     /// All payments of a month in UTC, such as 2027-01
-    #[arg(long, value_name = "YYYY-MM", value_parser = parse_month)]
+    #[arg(long, value_name = "YYYY-MM", value_parser = month::parse)]
     month: Option<Date>,
     /// All payments from this block on
     #[arg(long, value_name = "H")]
@@ -69,33 +66,31 @@ pub struct Args {
     remote: Remote,
 }
 
-/// Its first day.
-fn parse_month(text: &str) -> Result<Date, &'static str> {
-    let date = || {
-        let (year, month) = text.split_once('-')?;
-        let year = year.parse().ok().filter(|it| (1970..9999).contains(it))?;
-        Date::from_calendar_date(year, month.parse::<u8>().ok()?.try_into().ok()?, 1).ok()
-    };
-    date().ok_or("expected a year and a month, such as 2027-01")
-}
-
 impl Args {
     pub async fn run(self) -> Result<()> {
         let mut client = self.remote.connect_for(LOOKUP_TIMEOUT, self.stale).await?;
-        let (chain_id, address) = (*client.trust().genesis().chain_id(), self.address);
-        let file = self.anchors.clone().map(files::resolve).transpose()?;
-        let mut saved: Vec<Saved> =
-            file.as_deref().map(files::read).transpose()?.flatten().unwrap_or_default();
-        let own = saved.iter().filter(|it| (it.chain_id, it.address) == (chain_id, address));
-        let anchors = Vec::from_iter(own.map(|&Saved { height, balance, nonce, .. }| Anchor {
-            height,
-            account: Account { balance, nonce },
-        }));
-        let period = self.period(&mut client, &anchors).await?;
+        let (genesis, address) = (client.trust().genesis().clone(), self.address);
+        let (asked, progress) = match self.month {
+            Some(month) => {
+                let (heights, progress) = month::blocks(&mut client, month).await?;
+                (Some(Period::Heights(heights)), Some(progress))
+            }
+            None => (self.period()?, None),
+        };
+        let file =
+            self.anchors.map(|it| Anchors::open(it, *genesis.chain_id(), address)).transpose()?;
+        let anchors = file.as_ref().map(Anchors::proven).unwrap_or_default();
+        let bookmark = file.as_ref().and_then(Anchors::bookmark);
+        let goes_on = asked.is_none();
+        let since = bookmark.map(|it| Period::Heights(it.saturating_add(1)..=u64::MAX));
+        let period = asked.or(since).unwrap_or(Period::Last(NEWEST));
         let statement =
             client.statement(&address, period, &anchors).await.context("no statement")?;
+        if let Some(file) = file.as_ref().filter(|_| goes_on) {
+            file.ensure_joined(&statement, &genesis)?;
+        }
         let rows = statement.lines.iter().map(|line| row(&address, line, self.csv));
-        let remarks = remarks(&statement, client.trust().genesis());
+        let remarks = remarks(&statement, progress, &genesis);
         if self.csv {
             let mut out = csv::Writer::from_writer(io::stdout().lock());
             for row in [COLUMNS.map(String::from)].into_iter().chain(rows) {
@@ -107,31 +102,35 @@ impl Args {
             print_table(Vec::from_iter([COLUMNS.map(String::from)].into_iter().chain(rows)))?;
             say!("\n{remarks}");
         }
-        // Last, so that a command which is killed has the same rows at its next try.
-        let (height, Account { balance, nonce }) =
-            (statement.proven.height, statement.proven.account.unwrap_or_default());
-        saved.push(Saved { chain_id, address, height, balance, nonce });
-        file.map_or(Ok(()), |it| files::replace(&it, &saved))
+        let Some(file) = file else { return Ok(()) };
+        // Last, so that a command which is killed, or loses power, has the same rows at its next try.
+        sync_output().context("cannot save the rows")?;
+        // Only `--from-height` says that the rest of an earlier chain is dealt with.
+        let stays = file.is_between_chains() && !goes_on && self.from_height.is_none();
+        file.save(&statement, if stays { 0 } else { statement.bookmark(bookmark) })
     }
 
-    async fn period(&self, client: &mut VerifyingClient, anchors: &[Anchor]) -> Result<Period> {
-        if let Some(first) = self.from_height {
-            let last = self.to_height.unwrap_or(u64::MAX);
-            ensure!(first <= last, "--to-height is below --from-height");
-            return Ok(Period::Heights(first..=last));
-        }
-        let Some(month) = self.month else {
-            let newest = anchors.iter().map(|it| it.height).max().filter(|_| self.last.is_none());
-            let last = Period::Last(self.last.map_or(NEWEST, NonZeroUsize::get));
-            return Ok(newest.map_or(last, |it| Period::Heights(it.saturating_add(1)..=u64::MAX)));
+    /// That of `--last` or `--from-height`.
+    fn period(&self) -> Result<Option<Period>> {
+        let Some(first) = self.from_height else {
+            return Ok(self.last.map(|it| Period::Last(it.get())));
         };
-        let start = 1000 * month.midnight().as_utc().unix_timestamp() as u64;
-        let end = start + u64::from(month.month().length(month.year())) * 86_400_000;
-        let cuts =
-            client.heights_at(&[start, end]).await.context("cannot find the month's blocks")?;
-        // A month to come must not get the blocks that are made meanwhile.
-        Ok(Period::Heights(cuts[0].height..=cuts[1].height - 1))
+        let last = self.to_height.unwrap_or(u64::MAX);
+        ensure!(first <= last, "--to-height is below --from-height");
+        Ok(Some(Period::Heights(first..=last)))
     }
+}
+
+/// Makes what was printed durable, if it went to a file.
+fn sync_output() -> io::Result<()> {
+    io::stdout().flush()?;
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() {
+        output.sync_all()?;
+        // The shell may have opened it in a folder that this command cannot.
+        drop(fs::canonicalize("/dev/stdout").map(|it| files::sync_name(&it)));
+    }
+    Ok(())
 }
 
 /// A payment to oneself is a credit and a debit. Only the sender pays a fee.
@@ -169,7 +168,7 @@ fn print_table(rows: Vec<[String; 10]>) -> Result<()> {
     Ok(())
 }
 
-fn remarks(statement: &Statement, genesis: &Genesis) -> String {
+fn remarks(statement: &Statement, month: Option<Progress>, genesis: &Genesis) -> String {
     let Statement { proven, heights, lines, opening, is_cut_short, complete_above, .. } = statement;
     let (first, last, count) = (heights.start(), heights.end(), lines.len());
     let mut remarks = vec![match heights.is_empty() {
@@ -185,6 +184,10 @@ fn remarks(statement: &Statement, genesis: &Genesis) -> String {
                 .into(),
         ),
     });
+    if month == Some(Progress::Running) {
+        remarks
+            .push("The month is not over on the chain, so this is not its whole statement.".into());
+    }
     if *is_cut_short {
         remarks
             .push(format!("The nodes have dropped the blocks below {first}, which may hold more."));
@@ -197,7 +200,13 @@ fn remarks(statement: &Statement, genesis: &Genesis) -> String {
     let unproven = lines.iter().filter(|it| !it.is_proven).count();
     remarks.extend(match (unproven, complete_above) {
         _ if heights.is_empty() => None,
-        (0, Some(height)) if height < first => Some("Proven: each payment and balance, and that none is missing.".into()),
+        (0, _) if statement.is_complete() => Some(match month {
+            Some(Progress::Running) => format!("Proven: each payment and balance, and that none is missing up to block {last}."),
+            _ => "Proven: each payment and balance, and that none is missing.".into(),
+        }),
+        (0, Some(height)) if height == first => Some(format!(
+            "Proven: each payment, and that it has all above block {first}. That block may have more."
+        )),
         (0, _) => Some(
             "Proven: each payment. Not proven: that no credit is missing, and so the other balances. That takes \
              --anchors, with a file from before the period."

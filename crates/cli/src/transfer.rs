@@ -1,13 +1,13 @@
 //! `kestrel transfer`. Only a success is proven. "Not final" is the word of a node that has searched up to the
 //! height of a poll. All else is [`Unknown`].
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::select_ok;
 use kestrel_client::{
-    ApiError, Client, DropReason, Error, ErrorCode, FinalTransfer, TransferFate, VerifyError,
-    VerifyingClient,
+    ApiError, Client, DropReason, Error, ErrorCode, FinalTransfer, Heights, TransferFate,
+    VerifyError, VerifyingClient,
 };
 use kestrel_ledger::{Genesis, Transfer, TransferId};
 use serde_json::json;
@@ -120,7 +120,6 @@ async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<Found> {
         Ok::<_, Error>(found.ok_or(VerifyError::Contradiction)?)
     };
     let genesis = client.trust().genesis();
-    let is_first_chain = genesis.ancestors().is_empty();
     let (prove, slow, denial) = (&prove, &RefCell::new(BTreeSet::new()), &RefCell::new(None));
     let ask = |node: Client| async move {
         let (fate, as_of) = fate(&node, id, polled).await;
@@ -135,7 +134,9 @@ async fn search(client: &mut VerifyingClient, id: TransferId) -> Result<Found> {
             }
             slow.borrow_mut().insert(height);
         }
-        if let Some((height, why)) = as_of.zip(why_not_final(&fate, is_first_chain)) {
+        if let Some(height) = as_of
+            && let Some(why) = why_not_final(&node, id, &fate, genesis).await
+        {
             check_chain(&node, genesis).await?;
             denial.replace(Some(format!("not final at height {height}: {why}")));
         }
@@ -182,20 +183,35 @@ async fn fate(
     (node.past(ErrorCode::NotFound, || node.transfer(&id)).await, None)
 }
 
-/// `None` unless the node's word rules out every block up to its newest, and those of earlier chains.
-fn why_not_final(fate: &Result<TransferFate, Error>, is_first_chain: bool) -> Option<String> {
+/// `None` unless the node's word rules out every block up to its newest, and those of earlier chains. Its index has
+/// only the newest blocks, and it takes an older transfer that is sent again for a new one.
+async fn why_not_final(
+    node: &Client,
+    id: TransferId,
+    fate: &Result<TransferFate, Error>,
+    genesis: &Genesis,
+) -> Option<String> {
+    let is_whole = |searched: &[Heights]| {
+        genesis.ancestors().is_empty() && searched.first().is_none_or(|it| it.from <= 1)
+    };
     match fate {
-        Ok(TransferFate::Pending) => Some("the node holds it for a coming block".into()),
-        Ok(TransferFate::Parked) => Some("it cannot apply to its sender's account".into()),
-        Ok(TransferFate::Dropped { reason, .. }) if *reason != DropReason::StaleNonce => {
-            Some(format!("the node gave it up ({reason:?})"))
+        // It says what a transfer lacks only if the sender's account shows its nonce unused.
+        Ok(TransferFate::Pending | TransferFate::Parked) if genesis.has_every_account() => {
+            let report = node.transfer_report(&id, Duration::ZERO).await.ok()?;
+            report.waits_for.map(|_| "it cannot apply to its sender's account".into())
+        }
+        Ok(TransferFate::Dropped { reason, searched }) => {
+            let is_proof = match reason {
+                DropReason::Conflict => genesis.has_every_account(),
+                DropReason::StaleNonce => false,
+                _ => is_whole(searched),
+            };
+            is_proof.then(|| format!("the node gave it up ({reason:?})"))
         }
         Err(Error::Api(ApiError {
             code: ErrorCode::NotFound, searched: Some(searched), ..
-        })) => {
-            let is_whole = is_first_chain && searched.first().is_none_or(|it| it.from <= 1);
-            is_whole.then(|| "it is in no final block, and the node does not hold it".into())
-        }
+        })) => is_whole(searched)
+            .then(|| "it is in no final block, and the node does not hold it".into()),
         _ => None,
     }
 }

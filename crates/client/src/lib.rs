@@ -50,7 +50,7 @@ pub use nodes::{Nodes, insist};
 pub use payment::{
     Originals, Part, Payment, Proposal, Receipt, Record, Row, Run, Sent, Settlement, Signer,
 };
-pub use statement::{Line, Period, Statement};
+pub use statement::{Line, Period, Statement, TimeSearch};
 pub use types::*;
 pub use verify::{
     Verified, VerifyError, verify_account, verify_accounts, verify_block, verify_receipt,

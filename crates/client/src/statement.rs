@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use kestrel_ledger::{Account, Address, Anchor, ChainId, Fees, Proven, is_complete};
 
+pub use self::times::TimeSearch;
 use crate::{
     AccountPayment, AccountPayments, Client, Cursor, Error, ErrorCode, FinalTransfer, MAX_PAYMENTS,
     Order, PaymentsQuery, Verified, VerifyError, VerifyingClient, insist, verify::payment_in,
@@ -38,9 +39,29 @@ pub struct Statement {
     pub opening: Option<u64>,
     /// Whether it has fewer lines than were asked for, because the nodes have dropped the older blocks.
     pub is_cut_short: bool,
-    /// Proven: no payment above this height is missing, so the balances there are right too. Any other line may be
-    /// true and yet have a wrong balance, since a credit after it may be missing.
+    /// Proven: the lines have every payment above this height, up to their last block, so the balances there are right
+    /// too. Any other line may be true and yet have a wrong balance, since a credit after it may be missing.
     pub complete_above: Option<u64>,
+    /// The same on the node's word.
+    listed_above: u64,
+}
+
+impl Statement {
+    /// Whether it is proven to have every payment of its blocks.
+    pub fn is_complete(&self) -> bool {
+        self.complete_above.is_some_and(|it| it < *self.heights.start())
+    }
+
+    /// The height up to which a reader has all payments, who had them up to `before` and now has these lines. It stays
+    /// where it was if any lie between. A reader who had none begins here.
+    pub fn bookmark(&self, before: Option<u64>) -> u64 {
+        match before {
+            None if self.heights.is_empty() => self.proven.height,
+            None => *self.heights.end(),
+            Some(before) if before < self.listed_above || self.heights.is_empty() => before,
+            Some(before) => before.max(*self.heights.end()),
+        }
+    }
 }
 
 /// One payment of a statement.
@@ -84,7 +105,12 @@ impl VerifyingClient {
                 let short = longest.filter(|it| *it.heights.start() < walk.lowest);
                 longest = short.or_else(|| Some(walk.statement(!walk.has_all_lines())));
             }
-            if let Some(result) = call.conclude(result.map(|()| walk.statement(false))) {
+            let result = result.map(|()| walk.statement(false));
+            // A page that was refused may be half taken, and the list of nodes may have this URL again.
+            if result.as_ref().is_err_and(|it| !it.is_retryable()) {
+                walks.remove(node.url());
+            }
+            if let Some(result) = call.conclude(result) {
                 return result
                     .or_else(|error| longest.filter(|_| !error.is_retryable()).ok_or(error));
             }
@@ -104,6 +130,8 @@ struct Walk {
     lowest: u64,
     /// Newest first.
     lines: Vec<Line>,
+    /// The height of the newest row that is older than the lines.
+    left_out: Option<u64>,
     /// The balance before the lines so far, if there are any.
     opening: Option<Option<u64>>,
     /// Oldest first. Each goes once the rows above it have been held against it.
@@ -133,6 +161,7 @@ impl Walk {
             next: Some(Cursor::block(lowest)),
             lowest,
             lines: Vec::new(),
+            left_out: None,
             opening: None,
             anchors,
             checked: Some((Anchor { height: proven.height, account: now }, Vec::new())),
@@ -161,6 +190,14 @@ impl Walk {
     fn has_passed(&self, height: u64) -> bool {
         let next = self.next.unwrap_or(Cursor::block(self.lowest));
         (next.height, next.place.unwrap_or(0)) <= (height + 1, 0)
+    }
+
+    /// The least height for which that is so.
+    fn taken_above(&self) -> u64 {
+        match self.is_at_its_start() {
+            true => 0,
+            false => self.lowest - u64::from(self.has_passed(self.lowest - 1)),
+        }
     }
 
     /// Whether it is better than nothing, if the nodes have no older block.
@@ -267,6 +304,8 @@ impl Walk {
             }
             if is_line || payment.height > *self.heights.end() {
                 self.opening = Some(self.balance());
+            } else {
+                self.left_out.get_or_insert(payment.height);
             }
         }
         (self.next, self.lowest) = (page.next, reached >> 16);
@@ -277,9 +316,8 @@ impl Walk {
     fn meet_anchors(&mut self, chain: &ChainId) -> Option<()> {
         if self.is_at_its_start() {
             self.anchors.insert(0, Anchor { height: 0, account: Account::default() });
-            return self.meet_anchors_from(chain, 0);
         }
-        self.meet_anchors_from(chain, self.lowest - u64::from(self.has_passed(self.lowest - 1)))
+        self.meet_anchors_from(chain, self.taken_above())
     }
 
     /// The same for those from the height `least` up.
@@ -324,7 +362,8 @@ impl Walk {
             lines,
             opening: self.opening.unwrap_or(Some(now)).filter(|_| first <= last),
             is_cut_short,
-            complete_above: self.complete_above,
+            complete_above: self.complete_above.map(|it| it.max(self.left_out.unwrap_or(0))),
+            listed_above: self.left_out.unwrap_or(self.taken_above()),
         }
     }
 }

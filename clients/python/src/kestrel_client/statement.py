@@ -50,7 +50,7 @@ class Statement:
     opening: int | None
     # Whether it has fewer than `last` lines, because the nodes have dropped the older blocks.
     is_cut_short: bool
-    # Proven: no payment above this height is missing, so the balances there are right too.
+    # Proven: the lines have every payment above this height, up to `to_height`, with its balance.
     complete_above: int | None
 
 
@@ -64,6 +64,8 @@ class Walk:
         # Oldest first. They count only until a row has no receipt.
         self._anchors, self._is_proven = sorted(anchors, key=lambda it: it.height), True
         self._complete_above: int | None = None
+        # The height of the newest row that is older than the lines.
+        self._left_out = 0
         # All from this position on is searched. That is a height times 65,536, plus a place.
         self.reached = now.height + 1 << 16
         # Newest first.
@@ -128,6 +130,8 @@ class Walk:
             self._undo(row)
             if is_line or row.height >= self._heights.stop:
                 self._opening = self._known
+            else:
+                self._left_out = max(self._left_out, row.height)
         self.reached, self.rows = reached, self.rows + len(rows)
         self._meet_anchors(reached - 1 >> 16 if reached & 0xFFFF == 0 else reached >> 16)
         # Only a chain that continues another begins with used nonces.
@@ -176,7 +180,8 @@ class Walk:
         first = self._first if self._is_at_its_start else max(self._first, self.reached >> 16)
         last, lines = self._heights.stop - 1, self._lines[::-1]
         opening = self._opening if first <= last else None
-        return Statement(self._now, first, last, lines, opening, is_cut_short, self._complete_above)
+        above = None if self._complete_above is None else max(self._complete_above, self._left_out)
+        return Statement(self._now, first, last, lines, opening, is_cut_short, above)
 
 
 def position(height: int, place: int) -> int:

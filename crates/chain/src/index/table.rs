@@ -7,7 +7,7 @@
 //! small reads. All numbers are big-endian `u64`s.
 //!
 //! ```text
-//! header    seed, the number of buckets, 64 heights, checksum
+//! header    seed, the number of buckets, 64 heights, checksum of those and the chain's id
 //! bucket    the place of its first entry, how many it has, checksum of those entries
 //! ```
 
@@ -17,7 +17,7 @@ use std::{
 };
 
 use kestrel_disk::{Disk, File};
-use kestrel_ledger::{MAX_TRANSFERS, TransferId};
+use kestrel_ledger::{ChainId, MAX_TRANSFERS, TransferId};
 use twox_hash::XxHash3_64;
 
 use crate::folders;
@@ -66,7 +66,7 @@ impl Draft {
     }
 
     /// Writes a full draft. Durable on return.
-    pub fn write(&self, disk: &dyn Disk) -> io::Result<Table> {
+    pub fn write(&self, disk: &dyn Disk, chain: &ChainId) -> io::Result<Table> {
         let mut entries: Vec<_> = self.blocks.iter().flat_map(|it| it.1.iter().copied()).collect();
         entries.sort_unstable();
         let table = Table {
@@ -76,7 +76,7 @@ impl Draft {
             heights: self.blocks.iter().map(|(height, _)| *height).collect(),
         };
         let mut words = [&[table.seed, table.buckets], &table.heights[..]].concat();
-        words.push(checksum(0, &words));
+        words.push(checksum(XxHash3_64::oneshot(&chain.0), &words));
         let mut first = 0;
         for bucket in 0..table.buckets {
             let count = entries[first..].partition_point(|&it| table.bucket_of(it) == bucket);
@@ -103,13 +103,13 @@ impl Table {
         name.split_once(".ids-v").is_some_and(|(seed, _)| u64::from_str_radix(seed, 16).is_ok())
     }
 
-    /// Refuses a file that a crash cut short, so that it is made again before a search needs it.
-    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+    /// Refuses a file of another chain, or that a crash cut short, so that it is made again before a search needs it.
+    pub fn open(disk: &dyn Disk, name: &str, chain: &ChainId) -> io::Result<Self> {
         let file = disk.open(name)?;
         let header = read(&*file, 0, HEADER_WORDS)?;
         let [seed, buckets, ref heights @ .., sum] = header[..] else { unreachable!("67 words") };
         intact(name.ends_with(EXTENSION))?;
-        intact(sum == checksum(0, &header[..header.len() - 1]))?;
+        intact(sum == checksum(XxHash3_64::oneshot(&chain.0), &header[..header.len() - 1]))?;
         let table = Self { name: name.into(), seed, buckets, heights: heights.into() };
         // The entries of the last bucket end the file.
         table.entries(&*file, buckets - 1)?;
@@ -179,11 +179,12 @@ mod tests {
     use super::*;
 
     const ID: TransferId = TransferId([7; 32]);
+    const CHAIN: ChainId = ChainId([1; 32]);
 
     fn written() -> (MemoryDisk, Table) {
         let (disk, mut draft) = (MemoryDisk::new(), Draft::default());
         (1..=BLOCKS as u64).for_each(|height| draft.push(height, [ID].into_iter()));
-        let table = draft.write(&disk).unwrap();
+        let table = draft.write(&disk, &CHAIN).unwrap();
         (disk, table)
     }
 
@@ -191,7 +192,7 @@ mod tests {
     fn a_full_table_survives_a_power_cut() {
         let (disk, table) = written();
         let disk = disk.synced_copy();
-        let table = Table::open(&disk, &table.name).unwrap();
+        let table = Table::open(&disk, &table.name, &CHAIN).unwrap();
         assert_eq!(table.candidates(&disk, &ID).unwrap().len(), BLOCKS);
     }
 

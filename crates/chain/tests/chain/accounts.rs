@@ -162,6 +162,10 @@ async fn a_page_ends_at_a_gap_in_a_joiners_history_until_that_is_filled() {
             (truth(&world, busy, held), Some(Absent::NotYet))
         );
     }
+    // Nobody is to wait for a block that is declared lost, until it turns up.
+    node.chain.declare_lost(21..=80);
+    let newest = (truth(&world, busy, 81..=90), Some(Absent::Dropped));
+    assert_eq!(index.read(busy, 1..=90, (true, 1000)).await, newest);
     node.add(&world.tips).await;
     index.finds_all(&world, 1..=90).await;
 }

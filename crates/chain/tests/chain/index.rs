@@ -157,6 +157,17 @@ async fn what_a_restart_lost_is_indexed_again_although_background_threads_get_no
 }
 
 #[tokio::test]
+async fn a_table_of_another_chain_hides_no_transfer() {
+    let (mut other, mut world) = (World::of(5), world(64));
+    other.grow(64);
+    let (foreign, node) = (other.start_full(FOLLOWER).await, world.start_full(FOLLOWER).await);
+    Running::start(&foreign, 100).find(1, 0).await;
+    assert_eq!(tables(&foreign).len(), 1);
+    fs::rename(foreign.dir.path().join("index"), node.dir.path().join("index")).unwrap();
+    Running::start(&node, 100).finds_all(1..=64).await;
+}
+
+#[tokio::test]
 async fn a_file_of_another_chains_blocks_is_damage_and_is_neither_served_nor_searched() {
     let (mut other, mut world) = (World::new(), world(30));
     other.grow(20);

@@ -134,7 +134,14 @@ impl Sign {
             );
         }
         proposal.sign(&*key)?;
-        files::replace(&files::resolve(self.file)?, &proposal)?;
+        let file = files::resolve(self.file)?;
+        // Others may have signed since it was shown.
+        let (_lock, now) = (crate::rewrite::lock(&file)?, read(&file)?);
+        let is_same =
+            (now.chain_id, now.bundle()?.id()) == (proposal.chain_id, proposal.bundle()?.id());
+        ensure!(is_same, "{} holds another payment by now, so nothing was signed", file.display());
+        proposal.signatures.extend(now.signatures);
+        files::replace(&file, &proposal)?;
         say!("Signed as {}. It lacks {} more.", key.address(), proposal.lacks());
         Ok(())
     }

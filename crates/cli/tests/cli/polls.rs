@@ -166,15 +166,24 @@ fn a_transfer_is_called_not_final_only_by_a_node_that_has_searched_up_to_the_pol
         json!(ApiError { searched, ..ApiError::new(ErrorCode::NotFound, "in no block") })
     };
     let pending = json!({"status": "pending"});
+    let parked = json!({"status": "parked", "waits_for": {"funds": "6"}});
+    let dropped = |from| json!({"status": "dropped", "reason": "expired", "searched": [{"from": from, "to": 3}]});
     // The second is what a node of `728ee5cb` says, which cannot be asked for a height.
     for (as_of_poll, code, words) in [
-        (pending.clone(), 1, "not final at height 3"),
+        (parked, 1, "not final at height 3"),
         (json!(ApiError::new(ErrorCode::Malformed, "no such parameter")), 75, "unknown"),
+        // Each of the next three may be a transfer that is older than the index, and was sent again.
+        (pending.clone(), 75, "unknown"),
+        (json!({"status": "parked"}), 75, "unknown"),
+        (dropped(2), 75, "unknown"),
+        (dropped(1), 1, "not final at height 3"),
         (absent(1), 1, "not final at height 3"),
         (absent(2), 75, "unknown"),
     ] {
         let pending = pending.clone();
-        let fate = move |path: &str| match path.ends_with("?min_height=3") {
+        let fate = move |path: &str| match path.ends_with("?min_height=3")
+            || path.ends_with("?wait_ms=0")
+        {
             true => as_of_poll.clone(),
             false => pending.clone(),
         };

@@ -1,5 +1,7 @@
 //! What a bank asks of its accounts: statements, the total, sweeps, and why a transfer waits.
 
+mod successive;
+
 use std::{
     fs,
     time::{Duration, Instant},
@@ -78,8 +80,10 @@ fn pages_have_just_the_rows_of_the_blocks_through_a_kill_and_a_wipe_and_validato
             let ask = || client.account_payments(&address, query);
             let page =
                 runtime.block_on(kestrel_client::retry(Duration::from_secs(90), ask)).unwrap();
-            (next, top) =
-                (query.next(&page), page.searched.iter().fold(top, |top, it| it.to.max(top)));
+            // A block that is split between pages is in the `searched` of none.
+            let heights = page.payments.iter().map(|it| it.height);
+            top = heights.chain(page.searched.iter().map(|it| it.to)).fold(top, u64::max);
+            next = query.next(&page);
             rows.extend(page.payments.iter().map(|it| json!(it)));
         }
         rows.sort_by_key(|it| {

@@ -141,7 +141,7 @@ pub struct AccountPayments {
     pub chain_id: ChainId,
     /// Those to or from the address, each once.
     pub payments: Vec<AccountPayment>,
-    /// The heights of this page, which hold no others between its cursors. It is one range, or none.
+    /// The heights of which this page has every row. It is one range, or none.
     pub searched: Vec<Heights>,
     /// If more may follow, the next page's `before`, or its `after` if the oldest come first. A page can be
     /// short or empty and yet have this.

@@ -4,7 +4,12 @@
 //! [`BACKLOG`] events behind has its stream ended, so that a stream never has a silent gap. When
 //! no more streams may be open, the address with most of them gives way.
 
-use std::{io, net::IpAddr, time::Duration};
+use std::{
+    io,
+    net::IpAddr,
+    task::{Poll, ready},
+    time::Duration,
+};
 
 use axum::{
     Extension,
@@ -56,16 +61,30 @@ impl Hub {
         })
     }
 
-    /// A response that streams `events`, if there is room for another stream to this address.
+    /// A response that streams `events`, if there is room for another stream to this address. One that must
+    /// give way ends with its `last_word`, or is broken off if that would fall within an event.
     pub fn respond(
         &self,
         address: IpAddr,
         events: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+        last_word: Option<Bytes>,
     ) -> Reply<Response> {
         let (guard, evicted) = oneshot::channel();
         let busy = || Refusal::new(ErrorCode::Busy, "too many event streams are open");
         let permit = self.streams.acquire(address, 1, guard).ok_or_else(busy)?;
-        let events = events.take_until(evicted.map(move |_| drop(permit)));
+        let mut events = events.boxed().take_until(evicted.map(move |_| drop(permit)));
+        let mut has_ended_an_event = true;
+        let events = stream::poll_fn(move |context| {
+            let Some(piece) = ready!(events.poll_next_unpin(context)) else {
+                let word = events.take_result().and(last_word.clone());
+                let cut = || io::ErrorKind::ConnectionAborted.into();
+                return Poll::Ready(
+                    word.map(|it| has_ended_an_event.then_some(it).ok_or_else(cut)),
+                );
+            };
+            has_ended_an_event = piece.as_ref().is_ok_and(|it| it.ends_with(b"\n\n"));
+            Poll::Ready(Some(piece))
+        });
         // The opening comment makes proxies pass the headers on at once.
         let body = Body::from_stream(stream::iter([Ok(COMMENT)]).chain(events));
         let headers = [
@@ -110,7 +129,7 @@ impl Hub {
     (status = 503, description = "Too many streams are open", body = ApiError),
 ))]
 pub(super) async fn events(State(api): State<Api>, sender: Sender) -> Reply<Response> {
-    let response = api.0.hub.respond(sender.address, api.0.hub.subscribe().map(Ok))?;
+    let response = api.0.hub.respond(sender.address, api.0.hub.subscribe().map(Ok), None)?;
     Ok((Extension(Urgent), response).into_response())
 }
 
@@ -126,6 +145,26 @@ mod tests {
             hub.events.send("data: {}\n\n".into()).unwrap();
         }
         assert_eq!(late.next().await, None);
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_gives_way_does_not_end_as_if_it_were_whole() {
+        for (piece, end) in [("data: {}\n\n", Some("refusal")), ("data: {", None)] {
+            let hub = Hub::new(2);
+            let open = |address: [u8; 4]| {
+                let events = stream::iter([Ok(piece.into())]).chain(stream::pending());
+                let response = hub.respond(address.into(), events, Some("refusal".into()));
+                response.ok().unwrap().into_body().into_data_stream()
+            };
+            let mut streams = [open([10, 0, 0, 1]), open([10, 0, 0, 1])];
+            for stream in &mut streams {
+                assert_eq!(stream.take(2).count().await, 2);
+            }
+            let _newcomer = open([10, 0, 0, 2]);
+            let ends = streams.iter_mut().filter_map(|it| it.next().now_or_never());
+            let ends = Vec::from_iter(ends.map(|it| it.map(Result::ok)));
+            assert_eq!(ends, [Some(end.map(Bytes::from))]);
+        }
     }
 
     #[tokio::test]

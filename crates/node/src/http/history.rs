@@ -13,7 +13,7 @@ use axum::{
 use kestrel_chain::{AccountIndex, Chain, Row, Rows, Wanted};
 use kestrel_client::{
     AccountPayment, AccountPayments, ApiError, Client, Cursor, Error, ErrorCode, FinalTransfer,
-    HeightAnswer, HeightQuery, MAX_PAYMENTS, Nodes, PaymentsQuery, schema,
+    Headers, HeightAnswer, HeightQuery, MAX_PAYMENTS, Nodes, PaymentsQuery, TimeSearch, schema,
 };
 use kestrel_ledger::{Address, Block, Receipt};
 use kestrel_work::blocking;
@@ -32,8 +32,7 @@ const RELAYS: usize = 32;
 const RELAY_TIMEOUT: Duration = Duration::from_secs(3);
 /// So many whole blocks are read at once, for a receipt or a fee.
 const READERS: usize = 2;
-/// A block's time is the median of its own timestamp and so many on each side. So five leaders in a row can lie.
-const NEIGHBOURS: u64 = 5;
+const NEIGHBOURS: u64 = TimeSearch::NEIGHBOURS;
 
 /// Where a node looks for an account's payments.
 pub struct History {
@@ -155,6 +154,7 @@ async fn page(
         AccountPayment { height, timestamp, transfer }
     };
     let (first, last) = searched.into_inner();
+    let whole = first.div_ceil(1 << 16)..=((last + 1) >> 16) - 1;
     let mut keys = Vec::from_iter(receipts.iter().map(Receipt::key).chain([address.key()]));
     keys.dedup();
     let proof = match receipts.iter().map(|it| it.height).max() {
@@ -166,7 +166,7 @@ async fn page(
         receipts,
         proof,
         payments: rows.into_iter().map(describe).collect(),
-        searched: vec![(first >> 16..=last >> 16).into()],
+        searched: Vec::from_iter((!whole.is_empty()).then(|| whole.into())),
         next: ((first, last) != (low, high))
             .then(|| Cursor::at(if is_descending { first } else { last })),
     })
@@ -205,7 +205,8 @@ impl Api {
 
 /// The first block of a time or later. It is a hint, since timestamps are the leaders' word.
 ///
-/// A block's time is the median of 11 timestamps, with its own in the middle.
+/// A block's time is the median of 11 timestamps, with its own in the middle. So an answer among the newest five
+/// blocks may yet change, and no other does.
 #[utoipa::path(get, path = "/v1/heights", params(HeightQuery), responses(
     (status = 200, description = "The height", body = HeightAnswer),
     (status = 400, description = "Not a time", body = ApiError),
@@ -231,6 +232,13 @@ pub(super) async fn height_at(
         *(if times[reach as usize] >= at { &mut late } else { &mut early }) = height;
         step = step.saturating_mul(2);
     }
+    // That is one of the places where the chain crosses the time, and another tip would lead to another.
+    let mut search = TimeSearch::new(at, late, top);
+    while let Some(wanted) = search.wanted() {
+        let page = chain.own_headers(Headers::page(*wanted.end(), *wanted.start())).await?;
+        page.iter().for_each(|it| search.take(it.timestamp));
+    }
+    let late = search.first().unwrap_or(late);
     if late > top && !stale {
         current?;
     }

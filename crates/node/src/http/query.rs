@@ -7,6 +7,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use axum::{
     extract::{MatchedPath, Request, State},
+    http::Method,
     middleware::Next,
     response::Response,
 };
@@ -14,19 +15,20 @@ use utoipa::openapi::{OpenApi, RefOr, path::ParameterIn};
 
 use super::reply::{Query, Refusal, Reply};
 
-/// Every pair of a route and a query parameter that it takes.
-pub(super) struct Parameters(HashSet<(String, String)>);
+/// Every method and route, with each query parameter that they take.
+pub(super) struct Parameters(HashSet<(Method, String, String)>);
 
 impl Parameters {
     pub fn of(description: &OpenApi) -> Self {
         let mut known = HashSet::new();
         for (route, item) in &description.paths.paths {
-            let operations = item.get.iter().chain(&item.post);
-            for parameter in operations.flat_map(|it| it.parameters.iter().flatten()) {
-                if let RefOr::T(parameter) = parameter
-                    && parameter.parameter_in == ParameterIn::Query
-                {
-                    known.insert((route.clone(), parameter.name.clone()));
+            for (method, operation) in [(Method::GET, &item.get), (Method::POST, &item.post)] {
+                for parameter in operation.iter().flat_map(|it| it.parameters.iter().flatten()) {
+                    if let RefOr::T(parameter) = parameter
+                        && parameter.parameter_in == ParameterIn::Query
+                    {
+                        known.insert((method.clone(), route.clone(), parameter.name.clone()));
+                    }
                 }
             }
         }
@@ -41,10 +43,11 @@ pub(super) async fn refuse_unknown(
     request: Request,
     next: Next,
 ) -> Reply<Response> {
-    let mut pairs = given.into_iter().map(|(name, _)| (route.as_str().to_owned(), name));
-    match pairs.find(|pair| !known.0.contains(pair)) {
-        Some((route, name)) => {
-            Err(Refusal::malformed(format!("{route} takes no query parameter `{name}`")))
+    let method = if request.method() == Method::POST { Method::POST } else { Method::GET };
+    let mut uses = given.into_iter().map(|(name, _)| (method.clone(), route.as_str().into(), name));
+    match uses.find(|it| !known.0.contains(it)) {
+        Some((method, route, name)) => {
+            Err(Refusal::malformed(format!("{method} {route} takes no query parameter `{name}`")))
         }
         None => Ok(next.run(request).await),
     }

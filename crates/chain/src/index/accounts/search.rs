@@ -93,7 +93,9 @@ impl<'a> Search<'a> {
 
     /// It ends before a block that the index or the archive lacks, and fails if that is the first. Blocks on the disk.
     pub fn run(&mut self, runs: &Runs) -> Result<Rows, Absent> {
-        let ending = self.walk(runs);
+        let ending = self
+            .walk(runs)
+            .map_err(|it| if self.is_at_a_lost_block() { Absent::Dropped } else { it });
         let (low, high) = self.wanted.positions.clone().into_inner();
         let searched = match self.wanted.is_descending {
             true => self.rest.end() + 1..=high,
@@ -110,7 +112,7 @@ impl<'a> Search<'a> {
                 break;
             }
             let (low, high) = self.rest.clone().into_inner();
-            let height = if self.wanted.is_descending { high } else { low } >> 16;
+            let height = self.next_height();
             if height < floor {
                 return Err(Absent::Dropped);
             }
@@ -123,6 +125,17 @@ impl<'a> Search<'a> {
             })?;
         }
         Ok(())
+    }
+
+    fn next_height(&self) -> u64 {
+        *if self.wanted.is_descending { self.rest.end() } else { self.rest.start() } >> 16
+    }
+
+    /// Whether the operator has declared the next block lost, and it has not turned up.
+    fn is_at_a_lost_block(&self) -> bool {
+        let (shared, height) = (self.shared, self.next_height());
+        let is_declared = shared.copies.declared_lost.lock().contains(&height);
+        is_declared && !shared.archive.blocks.inventory().holds(height)
     }
 
     fn is_full(&self) -> bool {

@@ -74,6 +74,11 @@ async fn a_stream_that_is_asked_for_wrongly_does_not_open() {
         get(format!("addresses={good},{}&from_height=1", &good[..61])),
         get(format!("addresses={}&from_height=1", [&*good; MAX_WATCHED + 1].join(","))),
         get(format!("addresses={good}&from_height=1")).header("last-event-id", "x"),
+        rig.request("POST", &format!("/v1/payments?addresses={good}")).json(&StreamQuery {
+            addresses: None,
+            from_height: 1,
+            to_height: None,
+        }),
     ];
     for request in requests {
         assert_eq!(refusal(request).await, ErrorCode::Malformed);
@@ -139,6 +144,14 @@ async fn a_time_is_found_although_the_newest_five_blocks_are_backdated() {
         let answer = retry(PATIENCE, || rig.client.height_at(time, false)).await.unwrap();
         assert_eq!((answer.height, answer.exists), (height, height <= 30), "{time}");
     }
+}
+
+#[tokio::test]
+async fn a_time_begins_where_the_chain_first_crosses_it() {
+    // The bisection meets these, and ends above them.
+    let rig = backdated(10..=15).await;
+    let answer = retry(PATIENCE, || rig.client.height_at(3000, false)).await.unwrap();
+    assert_eq!(answer.height, 3);
 }
 
 /// Thirty blocks a second apart, but for those `heights`.
