@@ -25,8 +25,8 @@ use crate::fence::quorum;
 /// Any two are ordered, even if two homes took the same number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term {
-    /// Raised only by a promotion that is not forced. That so outranks the terms which were taken without waiting,
-    /// even if nobody has heard of them.
+    /// Raised by a promotion that is not forced, which so outranks the terms that were taken without waiting,
+    /// even if nobody has heard of them. It has a [floor](Self::floor).
     pub promotions: u32,
     /// Higher than that of the highest term which its home knew of.
     pub number: u64,
@@ -38,10 +38,20 @@ impl Term {
     /// That of a key's first home, which nobody need record.
     pub const FIRST: Self = Self { promotions: 0, number: 0, draw: 0 };
 
+    /// The least that a newcomer to the set with this `serial` number takes, and that a promotion there exceeds. It outranks
+    /// the terms that a key had before it left, which its new peers may never have heard of.
+    pub fn floor(serial: u64) -> Self {
+        let promotions = serial.saturating_mul(PROMOTIONS_IN_A_SET).min(1 << 31) as u32;
+        Self { promotions, ..Self::FIRST }
+    }
+
     fn is_of_the_same_home(self, other: Self) -> bool {
         (self.promotions, self.draw & HOME) == (other.promotions, other.draw & HOME)
     }
 }
+
+/// A key that is promoted more often between two changes only risks a needless deposition once it has left and returned.
+const PROMOTIONS_IN_A_SET: u64 = 1 << 10;
 
 /// The bits of a draw that name its home.
 const HOME: u32 = 0xffff_0000;
@@ -217,7 +227,7 @@ impl<K: Ord + Clone> Terms<K> {
         self.promotion.is_none() && !awaits_promotion && !self.is_deposed()
     }
 
-    /// The term to take without waiting. It has the `drawn` number if that is high enough, so that a clock can order
+    /// The term to take without waiting. It has the `drawn` numbers if those are high enough, so that a clock can order
     /// homes that know nothing of each other.
     pub fn next(&self, drawn: Term) -> Term {
         let Term { promotions, number, .. } = self.highest(&self.me);
@@ -225,6 +235,7 @@ impl<K: Ord + Clone> Terms<K> {
             (None, Holding::Term(own)) => own.draw & HOME | drawn.draw & !HOME,
             _ => drawn.draw,
         };
+        let promotions = promotions.max(drawn.promotions);
         Term { promotions, number: drawn.number.max(number.saturating_add(1)), draw }
     }
 
@@ -426,6 +437,18 @@ mod tests {
             }
             assert_eq!([terms.resume(), !terms.is_unsure(), terms.may_sign()], [resumes; 3]);
         }
+    }
+
+    #[test]
+    fn a_newcomer_outranks_its_keys_old_promotions_unheard_and_a_later_one_outranks_it_so() {
+        let promoted_in = |serial| {
+            let terms = &mut promoted();
+            (1..4).for_each(|key| assert!(terms.hear(key, SOUND)));
+            terms.advance(&[0, 1, 2, 3], Term::floor(serial));
+            terms.shown().unwrap()
+        };
+        let newcomer = Terms::new(0, Holding::Nothing).next(Term::floor(5));
+        assert!(promoted_in(4) < newcomer && newcomer < promoted_in(5));
     }
 
     #[test]

@@ -3,15 +3,20 @@
 use std::{convert::Infallible, io, sync::Arc};
 
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_ledger::{Genesis, MeshKey, Tip};
-use kestrel_safety::{Entry, Handover, Office, Standing, Votes};
+use kestrel_ledger::{Genesis, MeshKey, Tip, ValidatorSet};
+use kestrel_safety::{Entry, Handover, Office, Standing, Term, Votes};
 use kestrel_work::blocking;
 use tokio::time::sleep;
 
 use super::guard::Guard;
 use crate::{
-    error::Error, params::TICK, progress::Progress, roster::Roster, terms::book::TermBook,
-    transport::members::Members, vote_store::VoteStore,
+    error::Error,
+    params::TICK,
+    progress::Progress,
+    roster::Roster,
+    terms::book::{State, TermBook},
+    transport::members::Members,
+    vote_store::VoteStore,
 };
 
 /// This home, as the one that signs with its key.
@@ -34,7 +39,8 @@ impl Keyholder {
         let is_in_office = tip.is_some_and(|tip| tip.set.index_of(&self.me).is_some());
         let office = if is_in_office { Office::Held } else { Office::Awaited };
         let standing = {
-            let terms = &mut self.terms.state().rule;
+            let State { rule: terms, floor, .. } = &mut *self.terms.state();
+            *floor = tip.map_or(Term::FIRST, |tip| self.floor_from(&tip.next_set));
             let standing = Standing::of(votes, terms.is_unsure(), office);
             terms.set_newcomer(standing == Standing::Newcomer);
             standing
@@ -72,6 +78,11 @@ impl Keyholder {
         Ok(())
     }
 
+    /// The least term of a newcomer whose key is in this set, or joins with a later change.
+    fn floor_from(&self, set: &ValidatorSet) -> Term {
+        Term::floor(set.serial() + u64::from(set.index_of(&self.me).is_none()))
+    }
+
     fn stop_vouching(&self) {
         self.terms.state().rule.set_newcomer(false);
         if !self.guard.read().fence.is_blank() {
@@ -85,12 +96,13 @@ impl Keyholder {
         let mut prepared = None;
         loop {
             let is_awaited = |it: &Roster| it.me().is_none() && !self.members.keys().is_empty();
-            if let Some(Roster { epoch, .. }) = self.with_tenure().filter(is_awaited)
+            if let Some(Roster { epoch, set, .. }) = self.with_tenure().filter(is_awaited)
                 && prepared.replace(epoch) != Some(epoch)
             {
                 let (marks, begun) = (self.votes.marks.clone(), Round::new(epoch, View::zero()));
+                let floor = self.floor_from(&set);
                 self.on_disk(move |terms| {
-                    terms.begin_anew()?;
+                    terms.begin_anew(floor)?;
                     if terms.is_marked_blank()? { Ok(()) } else { marks.raise(begun) }
                 })
                 .await?;

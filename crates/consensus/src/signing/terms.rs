@@ -105,8 +105,8 @@ impl Exchange {
         while !self.book.state().rule.may_sign() {
             if let Some(roster) = ready() {
                 let voters = Vec::from_iter(roster.voters().iter().map(MeshKey::from));
-                let book = self.book.clone();
-                blocking(move || book.advance(&voters)).await?;
+                let (book, floor) = (self.book.clone(), Term::floor(roster.set.serial()));
+                blocking(move || book.advance(&voters, floor)).await?;
                 ticks += 1;
             }
             if ticks % 600 == 100 {

@@ -85,6 +85,8 @@ pub(crate) struct State {
     saved: Option<Contents>,
     /// The last that this home has signed.
     own: Option<SignedTerm>,
+    /// The [floor](Term::floor) for a newcomer.
+    pub floor: Term,
 }
 
 #[derive(Debug)]
@@ -130,7 +132,8 @@ impl TermBook {
             own => own.map_or(Holding::Nothing, Holding::Term),
         };
         let (highest, saved, own) = Default::default();
-        let mut state = State { rule: Terms::new(me, holding), highest, saved, own };
+        let mut state =
+            State { rule: Terms::new(me, holding), highest, saved, own, floor: Term::FIRST };
         read(TERM).chain(read(OWN)).for_each(|it| state.record(it));
         state.rule.set_missed_handover(names.contains(&format!("{MISSED}{me}")));
         if is_standby {
@@ -200,9 +203,9 @@ impl TermBook {
 
     /// Makes this the first home of a key that is out of office, so that no vote which this disk lacks can matter. It
     /// outranks the homes that the key has had before. Durable on return.
-    pub(crate) fn begin_anew(&self) -> io::Result<()> {
+    pub(crate) fn begin_anew(&self, floor: Term) -> io::Result<()> {
         forget_damage(&self.0.directory)?;
-        let (_alone, term) = (self.0.saving.lock(), self.state().rule.next(draw()));
+        let (_alone, term) = (self.0.saving.lock(), self.state().rule.next(draw(floor)));
         let disk = Folder::unlocked(&self.0.folder)?;
         let contents = Contents { own: Own::with(term), highest: BTreeMap::new() };
         self.create(&disk, &mut self.0.names.lock(), &contents)?;
@@ -313,13 +316,13 @@ impl TermBook {
 
     /// See [`Terms::advance`]. A disk must be blank before it holds a promotion's term, since it lacks the votes of the
     /// home that it replaces. It blocks.
-    pub(crate) fn advance(&self, voters: &[MeshKey]) -> io::Result<()> {
+    pub(crate) fn advance(&self, voters: &[MeshKey], floor: Term) -> io::Result<()> {
         let has_term = self.is_being_promoted() && self.state().rule.shown().is_some();
         if has_term && !self.is_marked_blank()? {
             mark_damaged(&self.0.directory)?;
         }
         let state = &mut *self.state();
-        state.rule.advance(voters, draw());
+        state.rule.advance(voters, draw(floor));
         state.rule.shown().into_iter().for_each(|term| state.keep(self.sign(term)));
         Ok(())
     }
@@ -330,11 +333,12 @@ impl TermBook {
     pub(crate) fn end_blankness_at(&self, marks: &Marks, round: Round) -> io::Result<()> {
         let (disk, names) = (Folder::unlocked(&self.0.folder)?, &mut *self.0.names.lock());
         let (term, highest) = {
-            let State { rule, highest, .. } = &*self.state();
+            let State { rule, highest, floor, .. } = &*self.state();
+            let floor = if round.view().is_zero() { *floor } else { Term::FIRST };
             // Only a newcomer is no longer blank before it has voted. After the first epoch its key may have had a home.
             let is_first_home =
                 round == Round::zero() && rule.highest(&self.0.key.mesh_key()) == Term::FIRST;
-            (if is_first_home { Term::FIRST } else { rule.next(draw()) }, highest.clone())
+            (if is_first_home { Term::FIRST } else { rule.next(draw(floor)) }, highest.clone())
         };
         self.create(&disk, names, &Contents { own: Own::with(term), highest })?;
         if term > Term::FIRST && marks.highest() >= round {
@@ -407,9 +411,9 @@ impl State {
 }
 
 /// By the wall clock, a home outranks an earlier one even if nobody whom it has asked knew of that one's term.
-fn draw() -> Term {
+fn draw(floor: Term) -> Term {
     let number = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Term { promotions: 0, number, draw: rand::random() }
+    Term { number, draw: rand::random(), ..floor }
 }
 
 /// The key of whose home this name speaks.

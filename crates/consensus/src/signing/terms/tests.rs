@@ -170,7 +170,7 @@ fn a_standby_that_is_started_without_its_flag_waits_as_a_promotion_does() {
     let book = open(folder.path(), 0, false);
     assert!(book.is_being_promoted());
     book.force();
-    (0..2).for_each(|_| book.advance(&[node_key(0).mesh_key()]).unwrap());
+    (0..2).for_each(|_| book.advance(&[node_key(0).mesh_key()], Term::FIRST).unwrap());
     book.save().unwrap();
     assert!(matches!(open(folder.path(), 0, false).state().rule.holding(), Holding::Term(_)));
 }
@@ -214,7 +214,7 @@ fn a_sound_disk_is_blank_by_the_time_that_it_holds_the_term_of_a_promotion() {
     let book = open(folder.path(), 0, true);
     book.promote();
     for is_blank in [false, true] {
-        book.advance(&[node_key(0).mesh_key()]).unwrap();
+        book.advance(&[node_key(0).mesh_key()], Term::FIRST).unwrap();
         assert_eq!([book.may_sign(), book.is_marked_blank().unwrap()], [is_blank; 2]);
     }
 }
