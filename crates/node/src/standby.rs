@@ -9,7 +9,6 @@
 //! A home that learns of a higher [term](kestrel_consensus::TermBook) of its key is a standby until it is promoted, even
 //! with other data. `--standby` alone takes nothing from a disk that is sound, since it may have been left on by mistake.
 
-mod deposed;
 mod note;
 mod patience;
 mod twins;
@@ -29,11 +28,10 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tracing::{error, info, warn};
 
-pub(crate) use self::deposed::DeposedMark;
 use self::note::Stance;
 use self::patience::{HALTED_AFTER, Patience, STUCK_AFTER};
 use self::twins::{Twin, Twins};
-use crate::home::{FORCE_FILE, Home, HomeError, PROMOTE_FILE};
+use crate::home::{DeposedMark, FORCE_FILE, Home, HomeError, PROMOTE_FILE};
 use crate::monitor::participation::Participation;
 
 const TICK: Duration = Duration::from_millis(50);

@@ -22,6 +22,7 @@ use super::{
     CONFIG_FILE, GENESIS_FILE, Home, HomeError, Memory, PROMOTE_FILE, RESTORED_FILE, TRUST_DIR,
     aside::{UNFINISHED, move_all},
     create_durably, data, data_folders,
+    deposed::DeposedMark,
     folders::{ASIDE, list_if_there, present},
     has_had_a_block,
     names::own_entries,
@@ -157,7 +158,7 @@ impl Home {
         Self::mark_founder(&self.path, &self.key.mesh_key())?;
         let mark = || {
             // Its operator has chosen it as the key's first home on the new chain.
-            crate::standby::DeposedMark::of(self).set(false)?;
+            DeposedMark::of(self).set(false)?;
             fs::create_dir_all(&trust)?;
             File::create(self.founded_mark(self.genesis.chain_id()))?;
             [trust.clone(), self.chain_dir()].iter().try_for_each(|it| sync_folder(it))

@@ -10,7 +10,7 @@ use std::{
 
 use kestrel_chain::durable::sync_folder;
 
-use crate::home::{Home, TRUST_DIR};
+use super::{Home, TRUST_DIR};
 
 /// An empty file in `trust/` that names the key.
 #[derive(Clone)]
