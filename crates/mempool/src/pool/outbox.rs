@@ -168,6 +168,8 @@ pub(crate) struct Outbox {
     watched: VecDeque<(u64, TransferId, u64)>,
     dropped: Recent<TransferId, Dropped>,
     penalty: adoption::Penalty,
+    /// The most records of a unit that the next block may hold.
+    longest: usize,
     last_arrival: u64,
     /// How many of its records have become final.
     pub finals: usize,
@@ -193,6 +195,7 @@ impl Outbox {
             watched: VecDeque::new(),
             dropped: Recent::new(config.remembered / 4),
             penalty: adoption::Penalty::default(),
+            longest: kestrel_ledger::Unit::LONGEST,
             last_arrival: 0,
             finals: 0,
             clock: 0,

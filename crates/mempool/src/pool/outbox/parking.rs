@@ -2,7 +2,7 @@
 //!
 //! A valid transfer is final a few blocks after its first turn, and its account is seldom read. For one
 //! that is not, the pool asks for the sender's account, and then drops it (its nonce is used), keeps
-//! forwarding it (it would apply), or parks it (a nonce is missing, or funds are). What has had no turn
+//! forwarding it (it would apply), or parks it (a nonce is missing, or funds are, or no block has room for it). What has had no turn
 //! is not stuck, so a backlog costs one read at most, of each sender that seems to have a gap, or that stands
 //! behind one whose gap only a read has shown. And none is parked for a missing nonce while its sender's earlier ones are becoming final, since those most likely wait at other nodes.
 //!
@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
-use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId};
+use kestrel_ledger::{Account, Address, Fees, Transfer, TransferId, Unit};
 
 use super::{Client, Entry, Identified, Lack, Outbox, Rank, Stage, last_nonce, records};
 use crate::{
@@ -99,8 +99,10 @@ impl Outbox {
             let unit = |id: &_| Vec::from_iter(self.entries[id].records().copied());
             let held = Vec::from_iter(rivals.iter().map(|(_, id)| (*id, unit(id))));
             let is_absent = |to: &Address| nonce == account.nonce && exists(to) == Some(false);
-            let least =
-                |it: &[Transfer], funds| fees.needs(it, is_absent).filter(|it| it[0] <= funds);
+            let longest = self.longest;
+            let least = |unit: &[Transfer], funds| {
+                fees.needs(unit, is_absent).filter(|it| it[0] <= funds && unit.len() <= longest)
+            };
             for (id, unit) in &held {
                 let absent = unit.iter().filter(|it| !it.is_note() && is_absent(&it.to));
                 self.absent.extend(absent.map(|it| (it.to, *id)));
@@ -148,6 +150,17 @@ impl Outbox {
             && std::mem::replace(&mut sender.overdraft, overdraft) != overdraft
         {
             self.line_up_anew(address);
+        }
+    }
+
+    /// Notes how many records the rules allow in a block. A bundle that has more is treated as if it lacked funds.
+    pub fn limit_blocks(&mut self, records: usize) {
+        let longest = records.min(Unit::LONGEST);
+        if std::mem::replace(&mut self.longest, longest) < longest {
+            for address in Vec::from_iter(self.senders.keys().copied()) {
+                self.restore_rivals(&address);
+                self.wake_first_of(&address);
+            }
         }
     }
 

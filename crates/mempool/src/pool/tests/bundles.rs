@@ -187,3 +187,18 @@ fn a_leader_takes_a_cancel_before_a_rival_from_another_node() {
     pool.relay(peer(2), &late);
     assert_eq!(pool.first(9)[..2], bytes(&late));
 }
+
+#[test]
+fn a_bundle_that_fits_no_block_any_more_lets_a_rival_pass_until_it_fits_again() {
+    let (mut pool, split) = (Pool::new(ROOMY), bundle(1, &[9; 16], 0, NONE));
+    let rival = beside(&split, 0);
+    pool.submit(&split).unwrap();
+    pool.submit(&[rival]).unwrap();
+    pool.outbox.limit_blocks(split.len() - 1);
+    pool.pass(STUCK_BLOCKS);
+    pool.review_all(1000, 0);
+    assert_eq!(pool.fates(&split[..1]), [Fate::Parked]);
+    assert_eq!(forwarded_with(&mut pool, 0), [rival.0]);
+    pool.outbox.limit_blocks(split.len());
+    assert_eq!(forwarded_with(&mut pool, 0), [split[0].0]);
+}
