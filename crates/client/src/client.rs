@@ -29,8 +29,8 @@ use crate::{
     Status, Submitted, TransferFate, Validators,
     json::parse,
     params::{
-        GONE_TRIES, HELD_REFUSAL, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF,
-        REFUSALS_A_CONNECTION,
+        GONE_TRIES, HELD_REFUSAL, LONGEST_TIMEOUT, MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES,
+        MIN_BACKOFF, REFUSALS_A_CONNECTION,
     },
     portion::Portions,
     spares::Spares,
@@ -129,7 +129,7 @@ impl Client {
 
     /// Sets how long one request may take. The default is 10 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout, ..self }
+        Self { timeout: timeout.min(LONGEST_TIMEOUT), ..self }
     }
 
     /// The node's address, without a user or a password.
@@ -472,7 +472,7 @@ pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
     retry_timeout: Duration,
     mut call: impl FnMut() -> F,
 ) -> Result<T, Error> {
-    let deadline = Instant::now() + retry_timeout;
+    let deadline = Instant::now() + retry_timeout.min(LONGEST_TIMEOUT);
     let mut pause = MIN_BACKOFF;
     loop {
         match call().await {

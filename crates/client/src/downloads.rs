@@ -110,6 +110,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn timeouts_may_be_endless() {
+        let (chain, block) = chain_and_first_block();
+        let node = node(vec![(block, 0)]).await.with_timeout(Duration::MAX);
+        let mut client =
+            VerifyingClient::new(node, chain.genesis()).with_retry_timeout(Duration::MAX);
+        client.unpolled_block(1).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn a_pruned_node_behind_a_url_does_not_rule_out_the_others_behind_it() {
         let (chain, block) = chain_and_first_block();
         let gone = (serde_json::to_vec(&ApiError::new(ErrorCode::Gone, "dropped")).unwrap(), 0);

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client, Error, ErrorCode, ErrorKind,
     params::{
-        FOLLOW_UP_TRIES, MAX_BACKOFF, MIN_BACKOFF, PATIENCE, PENALTY, PENALTY_FACTOR,
-        SHORT_PENALTY, SLOW_ANSWER,
+        FOLLOW_UP_TRIES, LONGEST_TIMEOUT, MAX_BACKOFF, MIN_BACKOFF, PATIENCE, PENALTY,
+        PENALTY_FACTOR, SHORT_PENALTY, SLOW_ANSWER,
     },
 };
 
@@ -78,6 +78,7 @@ impl Nodes {
 
     pub(crate) fn call(&self, retry_timeout: Duration) -> Call {
         let (now, standings) = (Instant::now(), vec![Standing::Unasked; self.clients.len()]);
+        let retry_timeout = retry_timeout.min(LONGEST_TIMEOUT);
         let (nodes, deadline) = (self.clone(), now + retry_timeout);
         Call {
             nodes,
@@ -238,7 +239,7 @@ impl Call {
 
     /// Goes on for `retry_timeout` from now.
     pub fn extend(&mut self, retry_timeout: Duration) {
-        self.deadline = Instant::now() + retry_timeout;
+        self.deadline = Instant::now() + retry_timeout.min(LONGEST_TIMEOUT);
     }
 
     /// From now on, only the nodes that have not been asked are.
