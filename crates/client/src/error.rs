@@ -202,6 +202,11 @@ pub enum RunError {
     )]
     Dropped,
     #[error(
+        "only this chain's blocks from the first on show with which nonce it goes on, and the nodes have \
+         dropped them. Ask a node that keeps the history"
+    )]
+    FirstBlocksDropped,
+    #[error(
         "its cancel is in a block that this chain has left out, so a copy of it can be paid here: \
          cancel it again"
     )]
@@ -229,7 +234,7 @@ impl RunError {
             | Self::NotCarried(_)
             | Self::NoTrace(_)
             | Self::MaybePaid { .. } => ErrorKind::Mistake,
-            Self::Gap { .. } | Self::Dropped => ErrorKind::Unavailable,
+            Self::Gap { .. } | Self::Dropped | Self::FirstBlocksDropped => ErrorKind::Unavailable,
             Self::OtherSet | Self::Contradicted(_) => ErrorKind::Lie,
         }
     }

@@ -16,6 +16,7 @@ mod run;
 mod send;
 mod settler;
 mod signer;
+mod target;
 #[cfg(test)]
 mod vectors;
 

@@ -7,7 +7,7 @@
 **Fix.** A folder that has never saved a payment knows all names only if the key's next nonce is 0. If its first payment has a higher one, it gets the file `begun-late`, which stays until `--new-folder`.
 Without that file, one payment without a name, or one with `--once`, would have made the new folder pass for the old one.
 
-Payments without a name, and those with `--once`, are not held up: the first have no name to lose, and the second keep their own file. A folder that `d595354a` has used has no such file, and goes on as before.
+Payments without a name, and those with only `--once`, are not held up: the first have no name to lose, and the second keep their own file. A folder that `d595354a` has used has no such file, and goes on as before.
 
 **Cost.** A key that has paid through a library, or from another machine, needs the flag once for each new folder.
 

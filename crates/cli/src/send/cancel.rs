@@ -152,16 +152,22 @@ async fn name_others(payer: &mut Payer, target: &Run) -> Result<()> {
         return Ok(());
     }
     eprintln!("Cancelling {}.", describe(target));
+    let spares_successors = !payer.genesis.ancestors().is_empty();
     if next < first {
-        eprintln!("That also ends any payment with a nonce from {next} to {}.", first - 1);
+        let but = if spares_successors { ", unless that was made anew" } else { "" };
+        eprintln!("That also ends any payment with a nonce from {next} to {}{but}.", first - 1);
     }
     let last = payer.folder.last()?.map(|it| payer.folder.read(&it.place)).transpose()?.flatten();
     let is_other = |it: &Entry| {
         it.payment.outcome().is_none() && it.payment.first.transfer != target.first.transfer
     };
     if let Some(Entry { label, payment }) = last.filter(is_other) {
-        let does =
-            if payment.first.transfer.nonce <= target.last_nonce() { "ends" } else { "may wake" };
+        let may_go_on = spares_successors && payment.rows().any(|it| it.origin.is_some());
+        let does = match payment.first.transfer.nonce <= target.last_nonce() {
+            true if may_go_on => "takes the nonce of",
+            true => "ends",
+            false => "may wake",
+        };
         eprintln!("It {does} {}, which is open under the name {}.", describe(&payment), label.name);
     }
     Ok(())

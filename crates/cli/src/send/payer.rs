@@ -24,6 +24,8 @@ pub struct Payer {
     pub folder: Folder,
     /// That of `--nonce`.
     pub nonce: Option<u64>,
+    /// Whether there is a `--name`, which pays once although its file of `--once` is gone.
+    pub has_name: bool,
     /// Whether standard output is for the results of `--csv`.
     pub is_quiet: bool,
     pub originals: Option<Originals>,
@@ -49,6 +51,7 @@ impl Payer {
             genesis,
             folder,
             nonce: None,
+            has_name: false,
             is_quiet: false,
             originals: None,
             obstacle: None,
@@ -113,9 +116,11 @@ impl Payer {
         let mut payment = self.client.prepare_run(&*self.key, rows, until).await?;
         let next = payment.first.transfer.nonce;
         BadInput::check_nonce(self.nonce, next)?;
-        // A file of `--once` remembers its payment by itself.
-        if label.is_named && label.file.is_none() && self.folder.may_lack_names(next)? {
-            return Err(verdict::Repeat::of_lost_folder(&self.folder.path).into());
+        if self.has_name {
+            self.ensure_knows_names(next)?;
+        }
+        if next == 0 && self.folder.is_new()? {
+            self.folder.vouch_for_names()?;
         }
         if let Some(before) = self.originals.as_ref().filter(|it| it.nonces.end() + 1 == next) {
             payment.no_successor_from = Some(*before.nonces.start());
@@ -127,6 +132,22 @@ impl Payer {
         self.folder.place(&mut label, &payment)?;
         self.folder.save(&label, &payment).inspect_err(|_| self.folder.remove(&label))?;
         Ok(Entry { label, payment })
+    }
+
+    fn ensure_knows_names(&self, next_nonce: u64) -> Result<()> {
+        let may_lack = self.folder.may_lack_names(next_nonce)?;
+        ensure!(!may_lack, verdict::Repeat::of_lost_folder(&self.folder.path));
+        Ok(())
+    }
+
+    /// Fails unless a name that the folder lacks is proven never to have been signed.
+    pub async fn ensure_never_signed(&mut self) -> Result<()> {
+        let mut next_nonce = 0;
+        if self.folder.is_new()? {
+            let sender = self.client.recent_account(&self.key.address(), 0).await?;
+            next_nonce = sender.account.unwrap_or_default().nonce;
+        }
+        self.ensure_knows_names(next_nonce)
     }
 
     /// Gives a new payment to its caller, in its file of `--once` and on standard output. If that fails, it is

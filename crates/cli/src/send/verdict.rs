@@ -46,6 +46,7 @@ pub fn needs_its_payer(error: &anyhow::Error) -> bool {
             RunError::NotCarried(_)
                 | RunError::Undecided(_)
                 | RunError::CancelUndone
+                | RunError::FirstBlocksDropped
                 | RunError::NoTrace(_)
                 | RunError::MaybePaid { .. }
         ))

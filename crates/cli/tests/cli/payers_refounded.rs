@@ -256,6 +256,19 @@ fn the_loss_of_other_accounts_holds_up_no_payment_that_is_proven_unpaid() {
 }
 
 #[test]
+fn a_payment_that_needs_the_new_chains_first_blocks_says_so_and_ends_the_retries() {
+    let (mut wallet, line) = (Wallet::new(), send(1, "--name invoice"));
+    wallet.shell.ok(&line);
+    wallet.refound(1);
+    pay_from_a_copy(&wallet, 0);
+    wallet.chain().oldest = 2;
+    assert!(wallet.refusal(&line).contains("keeps the history"));
+    wallet.chain().oldest = 0;
+    wallet.shell.ok(&line);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [99, 1]);
+}
+
+#[test]
 fn a_payment_of_an_abandoned_block_is_not_confirmed_by_a_chain_that_keeps_its_height() {
     let (mut wallet, line) = (Wallet::new(), send(1, "--once invoice"));
     assert!(wallet.shell.ok(&line).contains("final at 2"));

@@ -353,6 +353,85 @@ fn a_successor_that_was_refused_or_signed_for_a_failed_cancel_is_not_sent_by_the
 }
 
 #[test]
+fn a_signer_that_fails_amid_successors_leaves_no_row_that_a_cancel_misses() {
+    let wallet = switched();
+    write_payroll(&wallet, "reference", &[(100, "a"), (200, "b"), (300, "c")]);
+    leave_open(&wallet, PAYROLL);
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    (0..3).for_each(|nonce| rival(&wallet, nonce, 1));
+    let der = format!("302e020100300506032b657004220420{}", wallet.shell.read("my.key"));
+    wallet.shell.write("my.der", hex::decode(der).unwrap());
+    let sign_once = format!(
+        "[ $1 = address ] && echo {} && exit; [ -e input ] && exit 1; cat > input; \
+         openssl pkeyutl -sign -rawin -keyform DER -inkey my.der -in input | od -An -v -tx1",
+        hex::encode(wallet.key.address().0)
+    );
+    wallet.shell.write("device", sign_once);
+    let mut command = wallet.shell.command(&PAYROLL.replace("--key my.key", "--record bank"));
+    let said = command.args(["--signer", "sh device"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("`sign` failed"), "{said:?}");
+    wallet.shell.ok("cancel run --key my.key");
+    wallet.exit(&PAYROLL.replace("run", "copy --record other"), 5);
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn a_cancel_ends_the_whole_wave_of_which_an_earlier_release_has_saved_a_part() {
+    let wallet = switched();
+    write_payroll(&wallet, "note", &[(100, ""); 3]);
+    leave_open(&wallet, &format!("{PAYROLL} --record lost"));
+    wallet.shell.write("copy", wallet.shell.read("run"));
+    (0..3).for_each(|nonce| rival(&wallet, nonce, 1));
+    leave_open(&wallet, &format!("{PAYROLL} --record lost"));
+    let mut half = wallet.shell.json("run");
+    half["more"] = wallet.shell.json("copy")["more"].take();
+    for (row, height) in half["more"].as_array_mut().unwrap().iter_mut().zip(3..) {
+        row["lost"] = serde_json::json!({"paid": false, "height": height});
+    }
+    wallet.shell.write("run", half.to_string());
+    wallet.shell.ok("cancel run --key my.key");
+    wallet.exit(&PAYROLL.replace("run", "copy --record other"), 5);
+    assert!(wallet.chain().paid_to(FRIEND).is_empty());
+}
+
+#[test]
+fn on_a_new_chain_a_cancel_ends_only_its_own_payment_of_those_that_are_made_anew() {
+    for terms in ["", "--reference a"] {
+        let mut wallet = switched();
+        let [unwanted, owed, late] =
+            [1, 2, 3].map(|it| send(it, &format!("{terms} --carry-over --once order{it}")));
+        [&unwanted, &owed, &late].into_iter().for_each(|it| drop(wallet.shell.ok(it)));
+        wallet.shell.write("copy", wallet.shell.read("order1"));
+        wallet.refound(1);
+        wallet.switch();
+        rival(&wallet, 0, 1);
+        wallet.shell.ok("cancel order1 --key my.key");
+        wallet.shell.ok(&owed);
+        let new = send(4, "--name new");
+        leave_open(&wallet, &new);
+        wallet.shell.ok("cancel new --key my.key");
+        wallet.shell.ok(&late);
+        for line in [&unwanted, &unwanted.replace("order1", "copy --record other"), &new] {
+            wallet.exit(line, 5);
+        }
+        assert_eq!(wallet.chain().paid_to(FRIEND), [2, 3]);
+    }
+}
+
+#[test]
+fn a_bundle_waits_for_a_new_chains_switch_and_does_not_hold_up_its_key() {
+    let (mut wallet, line) = (switched(), send(1, "--carry-over --reference a --name order"));
+    wallet.shell.ok(&line);
+    wallet.refound(1);
+    wallet.shell.rejects(&line, "protocol 3");
+    wallet.shell.ok(&send(2, "--name next"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [2]);
+    wallet.switch();
+    wallet.shell.ok(&line);
+    assert_eq!(wallet.chain().paid_to(FRIEND), [2, 1]);
+}
+
+#[test]
 fn a_cancel_whose_payment_lapses_first_does_not_end_the_keys_next_one() {
     let wallet = switched();
     leave_open(&wallet, &send(1, "--within 30s --name late"));

@@ -82,6 +82,34 @@ fn a_key_that_has_lost_its_folder_pays_no_name_until_its_owner_says_so() {
 }
 
 #[test]
+fn no_file_of_once_stands_in_for_a_lost_folder() {
+    let wallet = Wallet::new();
+    let [first, named] = [send(1, "--once first"), send(2, "--name invoice --once second")];
+    for line in [&first, &named] {
+        wallet.shell.ok(&format!("{line} --record lost"));
+    }
+    fs::remove_file(wallet.shell.path("second")).unwrap();
+    assert!(wallet.refusal(&named).contains("--new-folder"));
+    wallet.shell.ok(&first);
+    assert!(wallet.refusal(&send(2, "--name invoice")).contains("--new-folder"));
+    assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2]);
+}
+
+#[test]
+fn a_folder_that_may_lack_a_name_never_says_that_its_time_ran_out_unpaid() {
+    let wallet = Wallet::new();
+    wallet.switch();
+    wallet.shell.ok(&send(1, "--name invoice --within 1h --record lost"));
+    let line = send(1, "--name invoice --within 1s");
+    assert!(!wallet.shell.output(&line).status.success());
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(wallet.refusal(&line).contains("--new-folder"));
+    wallet.shell.ok(&send(2, ""));
+    assert!(wallet.refusal(&line).contains("--new-folder"));
+    wallet.exit(&format!("{line} --new-folder"), 5);
+}
+
+#[test]
 fn a_cancel_refuses_a_name_that_two_payments_have_and_takes_the_file_that_it_names() {
     let wallet = Wallet::new();
     wallet.switch();

@@ -82,11 +82,12 @@ impl Bundle {
         chain: &ChainId,
         nonces: RangeInclusive<u64>,
         reference: Option<Reference>,
+        salt: [u8; 8],
     ) -> Result<Vec<Transfer>, Error> {
         let part = Part { reference, ..Part::new(signer.address(), 1) };
         let sign = |first| {
             let parts = (first..=*nonces.end()).take(MAX_ROWS).map(|_| part);
-            Ok(Self::sign(signer, chain, first, parts, (Deadline::NONE, [0; 8]))?.0)
+            Ok(Self::sign(signer, chain, first, parts, (Deadline::NONE, salt))?.0)
         };
         Ok(nonces.clone().step_by(MAX_ROWS).map(sign).collect::<Result<Vec<_>, Error>>()?.concat())
     }

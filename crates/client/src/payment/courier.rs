@@ -17,6 +17,7 @@ use super::{
     Originals, Record, Row, Run, Settlement, Signer,
     bundle::Bundle,
     settler::{Fate, Goal, Nonces, Open, Settler, Sighting, Start, Succession, World},
+    target::Target,
 };
 use crate::{
     Client, Ending, Error, ErrorCode, MAX_BATCH, RejectCode, RunError, TransferFate, VerifyError,
@@ -60,13 +61,15 @@ pub(super) struct Courier<'a, R> {
     /// Without one, nothing is saved, and the funds are not checked again.
     record: Option<&'a mut R>,
     aim: Aim<'a>,
+    target: Target,
     /// Whether its outcomes go to the payments' own caller, and so need a poll.
     reports: bool,
     /// The place of each row that is not paid, by its nonce.
     places: BTreeMap<u64, usize>,
     began: Instant,
-    /// The sender's next nonce, as it was last seen.
+    /// The sender's next nonce, as it was last seen, and at which height.
     next: u64,
+    height: u64,
     /// A height that a poll has shown to be the newest, and that nonce there.
     polled: Option<(u64, u64)>,
     /// The last block that was read, and the records of the sender's units in it by their first nonces.
@@ -102,11 +105,13 @@ impl<'a, R: Record> Courier<'a, R> {
                 .as_ref()
                 .and_then(|it| it.originals())
                 .filter(|_| run.knows_successors),
+            target: Target::of(run, client.trust().genesis()),
             client,
             run,
             record,
             aim,
             next: 0,
+            height: 0,
             polled: None,
             began: Instant::now(),
             block: (0, Digest([0; 32])),
@@ -123,6 +128,28 @@ impl<'a, R: Record> Courier<'a, R> {
 
     /// Runs the machine, unless it has nothing to do.
     pub async fn deliver(&mut self, depth: Option<u64>) -> Result<(), Error> {
+        let delivered = self.run_machine(depth).await;
+        self.take_back_unsent();
+        delivered
+    }
+
+    /// Other copies sign the whole wave, so a cancel of only a part would leave them rows to pay.
+    fn complete_wave(&mut self) -> Result<(), Error> {
+        let own = self.run.rows().filter(|it| it.paid_on.is_none());
+        let (mut last, unused_at) =
+            (self.run.last_nonce(), own.map(|it| it.unused_at).fold(0, u64::max));
+        for lost in self.run.missing_from_wave() {
+            let successor = Open { nonce: last + 1, unused_at, last_height: None };
+            last = self.sign_anew(lost, successor)?.unwrap_or(successor.nonce);
+        }
+        Ok(())
+    }
+
+    async fn run_machine(&mut self, depth: Option<u64>) -> Result<(), Error> {
+        let signs_anew = self.aim.signer().is_some() && !self.run.keeps_loss();
+        if signs_anew || matches!(self.aim, Aim::Cancel(_)) {
+            self.complete_wave()?;
+        }
         let mut unpaid = Vec::from_iter(self.run.rows().filter(|it| !it.is_paid()));
         unpaid.sort_by_key(|it| it.transfer.nonce);
         let (open, lost): (Vec<_>, _) = unpaid.into_iter().partition(|it| it.outcome().is_none());
@@ -130,7 +157,6 @@ impl<'a, R: Record> Courier<'a, R> {
             lost: lost.iter().map(|it| it.transfer.nonce).collect(),
             highest: self.run.last_nonce(),
         };
-        let signs_anew = self.aim.signer().is_some() && !self.run.keeps_loss();
         if open.is_empty() && (lost.is_empty() || !signs_anew) {
             return Ok(());
         }
@@ -148,9 +174,7 @@ impl<'a, R: Record> Courier<'a, R> {
             depth,
             succession: signs_anew.then_some(succession),
         };
-        let delivered = Settler::run(self, start).await;
-        self.take_back_unsent();
-        delivered
+        Settler::run(self, start).await
     }
 
     /// Drops a wave of successors that was refused, or signed only to be cancelled, unless all of it is settled. Saved
@@ -189,7 +213,9 @@ impl<'a, R: Record> Courier<'a, R> {
             Ok(match self.cancels.entry((first, last)) {
                 Entry::Occupied(signed) => signed.get().clone(),
                 Entry::Vacant(new) => {
-                    new.insert(Bundle::to_oneself(signer, &chain, first..=last, None)?).clone()
+                    let salt = self.target.0;
+                    new.insert(Bundle::to_oneself(signer, &chain, first..=last, None, salt)?)
+                        .clone()
                 }
             })
         };
@@ -217,7 +243,7 @@ impl<R: Record> World for Courier<'_, R> {
     async fn account(&mut self, min_height: u64) -> Result<Sighting, Error> {
         let sender = self.client.sender(&self.sender(), min_height).await?;
         let nonce = sender.account.unwrap_or_default().nonce;
-        self.next = nonce;
+        (self.next, self.height) = (nonce, sender.height);
         self.first_seen.get_or_insert(nonce);
         let signers = self.client.trust().latest().first_epoch();
         Ok(Sighting { height: sender.height, nonce, signers })
@@ -231,6 +257,10 @@ impl<R: Record> World for Courier<'_, R> {
             return Err(RunError::Gap { nonce, next }.into());
         }
         if run.row_mut(at).origin.is_some() {
+            // A chain that continues another may have an earlier protocol. Saved as open, a bundle would block its key.
+            if run.due().any(Row::is_bundle) {
+                self.client.require_bundles(self.height)?;
+            }
             run.checkpoint = Some(self.client.trust().checkpoint_at(run.row_mut(at).unused_at));
         }
         if !mem::take(&mut run.is_funded) {
@@ -247,7 +277,8 @@ impl<R: Record> World for Courier<'_, R> {
 
     async fn submit(&mut self, nonces: Nonces, can_spare: bool) -> Result<Option<u64>, Error> {
         if let Some((signer, gap)) = self.gap() {
-            let filler = Bundle::to_oneself(signer, &self.chain(), gap, FILLER.parse().ok())?;
+            let filler =
+                Bundle::to_oneself(signer, &self.chain(), gap, FILLER.parse().ok(), [0; 8])?;
             self.client.hand_over(&filler, false, |_| Ok(())).await?;
         }
         let batch = self.records(nonces);
@@ -318,7 +349,7 @@ impl<R: Record> World for Courier<'_, R> {
         if !paid && !units_signed(&chain, [found]) {
             return Err(VerifyError::UnsignedRival.into());
         }
-        let fate = if !paid && found.is_cancel() {
+        let fate = if !paid && self.target.is_ended_by(found, own) {
             own.ended = Some((Ending::Cancelled, height));
             Fate::Cancelled
         } else {

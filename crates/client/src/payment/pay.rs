@@ -88,6 +88,7 @@ impl VerifyingClient {
     /// cancel beats a payment that lacks funds or an earlier nonce, and races any other.
     ///
     /// It pays 1 to oneself with every nonce up to the run's, which also ends any other payment with one of those.
+    /// On a chain that continues another, one that was signed anew only loses its nonce.
     /// A cancel that this chain has left out of the one before is made again.
     pub async fn cancel(
         &mut self,
@@ -305,7 +306,10 @@ impl VerifyingClient {
         let now = self.sender(sender, 0).await?;
         let next = now.account.unwrap_or_default().nonce;
         for height in (1..=now.height).take_while(|_| next > least) {
-            let block = self.unpolled_block(height).await?;
+            let block = self.unpolled_block(height).await;
+            let block = block.map_err(|why| {
+                if is_gone(&why) { RunError::FirstBlocksDropped.into() } else { why }
+            })?;
             if let Some((_, first)) = block.payments().find(|(_, it)| it.from == *sender) {
                 return Ok((first.nonce, height - 1));
             }

@@ -193,6 +193,19 @@ impl Run {
         self.rows().filter(move |it| !(it.is_paid() || keeps_loss && it.outcome().is_some()))
     }
 
+    /// The nonces of the lost rows that the newest wave of successors lacks, in order. `d595354a` saved a part of
+    /// a wave if its signer failed. In a whole one, no lost row comes after a row with a higher nonce.
+    pub(super) fn missing_from_wave(&self) -> Vec<u64> {
+        let mut highest = 0;
+        let own = self.rows().filter(|it| it.paid_on.is_none());
+        let mut behind = Vec::from_iter(own.filter(|row| {
+            highest = highest.max(row.transfer.nonce);
+            row.transfer.nonce < highest && !row.is_paid()
+        }));
+        behind.sort_by_key(|it| it.transfer.nonce);
+        behind.iter().map_while(|it| it.lost.map(|_| it.transfer.nonce)).collect()
+    }
+
     /// Forgets what their chain did above the last block that goes on. A loss that was final to its
     /// caller stays, since that caller may have paid again.
     pub(super) fn cut(&mut self, ancestor: &Ancestor) {

@@ -85,8 +85,13 @@ fn successors_and_cancels_have_the_same_bytes() {
     let plain = |at| Transfer::from_bytes(&hex::decode(get::<String>(at)).unwrap()).unwrap();
     let (lost, nonce) = (plain("/plain_successor/lost"), get("/plain_successor/nonce"));
     assert_eq!(device.0.successor(&chain, &lost, nonce), plain("/plain_successor/records"));
-    let cancel =
-        Bundle::to_oneself(device, &chain, get("/cancel/nonces/0")..=get("/cancel/nonces/1"), None);
+    let cancel = Bundle::to_oneself(
+        device,
+        &chain,
+        get("/cancel/nonces/0")..=get("/cancel/nonces/1"),
+        None,
+        [0; 8],
+    );
     assert_eq!(Bundle(cancel.unwrap()), get("/cancel/records"));
     assert!(get::<Bundle>("/cancel/records").unit().is_cancel());
 }

@@ -12,23 +12,26 @@ use super::{Folder, files, index};
 const BEGUN_LATE: &str = "begun-late";
 
 impl Folder {
-    /// Whether another folder may have a name of a key whose next nonce is this.
-    pub fn may_lack_names(&self, next_nonce: u64) -> Result<bool> {
-        match files::exists(&self.path.join(index::FOLDER))? {
-            true => files::exists(&self.path.join(BEGUN_LATE)),
-            false => Ok(next_nonce > 0),
-        }
+    /// Whether it has never saved a payment, and nobody has vouched for it.
+    pub fn is_new(&self) -> Result<bool> {
+        Ok(!files::exists(&self.path.join(index::FOLDER))?)
     }
 
-    /// Call it before a payment is first saved.
+    /// Whether another folder may have a name of a key whose next nonce is this. Only a new folder goes by that.
+    pub fn may_lack_names(&self, next_nonce: u64) -> Result<bool> {
+        if self.is_new()? { Ok(next_nonce > 0) } else { files::exists(&self.path.join(BEGUN_LATE)) }
+    }
+
+    /// Call it before a payment is first saved. One that comes from its file may have been followed by any names,
+    /// whatever its nonce.
     pub(super) fn note_first_payment(&self, run: &Run) -> Result<()> {
-        if !files::exists(&self.path.join(index::FOLDER))? && run.first.transfer.nonce > 0 {
+        if self.is_new()? {
             self.write(BEGUN_LATE, &run.first.transfer.nonce)?;
         }
         Ok(())
     }
 
-    /// Takes the word of the key's owner, or of an earlier release's record, that no other folder has its names.
+    /// Takes the word of the key's owner, of an earlier release's record or of a next nonce of 0 that no other folder has its names.
     pub fn vouch_for_names(&self) -> Result<()> {
         let mark = self.path.join(BEGUN_LATE);
         self.turn.ensure_may_write().context("see --record")?;
