@@ -190,7 +190,7 @@ groups:
         expr: kestrel_backup_age_seconds > 900 unless on (job, instance) node:halted
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "The backup in {{ $labels.folder }} is behind the chain, or cannot be read. Look at kestrel-backup.service."}
+        annotations: {summary: "The backup in {{ $labels.folder }} is behind the chain, is another chain's, or cannot be read. Look at kestrel-backup.service."}
 
       - alert: KestrelConflictingVotes
         expr: kestrel_conflicting_votes > 0

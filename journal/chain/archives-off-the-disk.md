@@ -4,7 +4,7 @@
 given each of its blocks back. A block that a client asks for and the disk lacks is fetched, from an archive or a peer.**
 Nothing about an archive is saved on the node, and no listing or claim ever deletes anything.
 
-How places are told apart, and objects with fewer than 16 blocks, [have changed since](what-an-archive-is-and-has.md).
+How places are told apart, and objects with fewer than 16 blocks, [have changed since](what-an-archive-is-and-has.md). [Commands](../operating/backups-beside-archives.md) and [the walk down the headers](../bugs/chain/bug-headers-were-not-read-from-archives.md) now read archives too.
 
 ## The problem
 

@@ -22,7 +22,7 @@ The options were weighed on paper.
 | Asking each server, with its own key, for the other bucket's mark | Added. It exposes one server behind two addresses, if one key opens both buckets. It costs one more request every 2 s for each bucket |
 
 Names that resolve differently each time may meet only now and then. So two places that have been seen to meet count once until one is swapped, or the node restarts.
-In a container `/` is not the system's disk, so the disk of `/etc/hosts` counts as the system's too.
+A named keeper at the address of an archive's server counts once with that archive. In a container `/` is not the system's disk, so the disk of `/etc/hosts` counts as the system's too.
 
 A node cannot see two virtual disks on one machine, or one server with two addresses and two keys. A file system in memory or in an image file counts as a disk of its own:
 nobody gets one by leaving a disk unmounted, and the tests of faults use them in place of disks.

@@ -6,6 +6,7 @@
 mod for_gates;
 mod object;
 mod prune;
+mod reader;
 mod tend;
 mod watch;
 
@@ -18,6 +19,7 @@ use kestrel_gates::{
     Listed,
     copies::{Set, without},
 };
+pub use reader::ArchiveReader;
 
 use crate::{
     archive::set_of,

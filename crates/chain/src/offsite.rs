@@ -53,7 +53,8 @@ pub(crate) fn twice(archives: &[(&Remote, Set)], keepers: &[(MeshKey, Set)]) -> 
     let mut found = Set::new();
     for (one, held) in archives.iter().filter(|it| it.0.is_marked()) {
         let others = archives.iter().filter(|it| knows(one, it.0) && knows(it.0, one));
-        let others = others.map(|it| &it.1).chain(keepers.iter().map(|it| &it.1));
+        let keepers = keepers.iter().filter(|it| !one.known.lock().beside.contains(&it.0));
+        let others = others.map(|it| &it.1).chain(keepers.map(|it| &it.1));
         others.for_each(|other| found.extend(held & other));
     }
     for (one, held) in keepers {

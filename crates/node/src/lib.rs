@@ -17,7 +17,7 @@
 mod admitted;
 #[cfg(feature = "adversary")]
 mod adversary;
-mod archives;
+pub mod archives;
 mod backend;
 mod backups;
 pub mod census;

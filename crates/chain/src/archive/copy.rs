@@ -141,6 +141,23 @@ impl BlockFolder {
         self.0.blocks.gaps(heights)
     }
 
+    /// Those of its blocks at `heights` that it has found damaged.
+    pub fn damaged(&self, heights: Heights) -> RangeInclusiveSet<u64> {
+        self.gaps(heights.clone());
+        self.0.blocks.inventory().doubted(heights).into_iter().collect()
+    }
+
+    /// The height above which its files of blocks have at most so many `bytes` together.
+    pub fn floor_within(&self, bytes: u64) -> u64 {
+        let mut sum = 0;
+        let files = self.0.blocks.sizes().into_iter().rev();
+        let mut beyond = files.skip_while(|(_, size)| {
+            sum += size;
+            sum <= bytes
+        });
+        beyond.next().map_or(0, |(heights, _)| *heights.end())
+    }
+
     /// How many of its blocks at `heights` have been neither written nor checked since it was opened.
     pub fn unchecked(&self, heights: Heights) -> u64 {
         self.gaps(heights.clone());

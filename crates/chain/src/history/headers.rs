@@ -1,6 +1,6 @@
 //! Follows the hashes of parents down from the tip, and so proves old blocks and finds their headers.
 //!
-//! Each header is looked for in the files of headers, in this node's blocks, at its peers, and in its backups.
+//! Each header is looked for in the files of headers, in this node's blocks, at its peers, in its backups, and in archives.
 //! So this also makes those files for an archive that has none, and repairs them. Below a header that
 //! nobody has, it begins again at a block that the newest set has certified, or at one that is pinned.
 
@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kestrel_ledger::{Digest, Header, Tip, Wire};
 
 use super::{
+    archived_headers,
     replies::keep,
     sources::{BACKGROUND, Mode, URGENT, download, note_poor, sources},
     survey,
@@ -81,7 +82,12 @@ async fn walk(shared: &Arc<Shared>, bottom: u64, mode: Mode, with_peers: bool) -
             if lowest.is_none() && with_peers && !shared.conflict.initialized() {
                 lowest = link_from_peers(shared, part.clone().into(), digest, mode).await;
                 if lowest.is_none() {
+                    let part = part.clone();
                     lowest = mode.run(shared, move |it| link_backed_up(it, part, digest)).await;
+                }
+                // An archive may hang, so nobody who waits asks one.
+                if lowest.is_none() && mode.is_background() {
+                    lowest = link_archived(shared, part, digest, mode).await;
                 }
             }
         }
@@ -180,6 +186,20 @@ fn link_backed_up(shared: &Shared, heights: Heights, expected: Digest) -> Option
     };
     let found = Vec::from_iter(heights.clone().rev().map_while(find));
     take_reply(shared, heights.into(), expected, &found, |it| Header::from_bytes(it).ok()).ok()?
+}
+
+async fn link_archived(
+    shared: &Arc<Shared>,
+    heights: Heights,
+    expected: Digest,
+    mode: Mode,
+) -> Option<u64> {
+    let found = archived_headers::read(shared, heights.clone(), expected).await;
+    let found = Vec::from_iter(found.iter().map(|it| Bytes::from(it.to_bytes())));
+    let decode = |it: &[u8]| Header::from_bytes(it).ok();
+    mode.run(shared, move |it| take_reply(it, heights.into(), expected, &found, decode))
+        .await
+        .ok()?
 }
 
 fn take_reply(

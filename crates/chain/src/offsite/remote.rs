@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_gates::copies::Set;
-use kestrel_ledger::ChainId;
+use kestrel_ledger::{ChainId, MeshKey};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -38,6 +38,8 @@ pub(crate) struct Known {
     pub(crate) apart_from: BTreeSet<String>,
     /// The names of those that are not, and when each was marked.
     pub(crate) twins: Vec<(String, Instant)>,
+    /// The keepers that run on its server, or whose addresses are unknown.
+    pub(crate) beside: Vec<MeshKey>,
     /// The numbers of the folders of objects that have been listed.
     pub(crate) groups: Set,
     /// Whether those are all.

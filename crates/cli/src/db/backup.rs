@@ -1,7 +1,9 @@
-//! `kestrel db backup`: adds a node's pieces and blocks to a folder. It only reads the node's files.
+//! `kestrel db backup`: adds a node's pieces and blocks to a folder. It only reads the node's files and archives.
 
+mod confirmation;
 mod copier;
 mod follow;
+mod pulse;
 mod source;
 
 use std::{path::PathBuf, thread::sleep, time::Duration};
@@ -12,8 +14,10 @@ use kestrel_work::Urgency;
 use self::{
     copier::{Copier, Step},
     follow::follow,
+    pulse::Pulse,
     source::Source,
 };
+use super::folder::Progress;
 use crate::signals::stop_request;
 
 /// `--follow` begins anew after so many blocks or seconds, which bounds what a restore has to roll over.
@@ -46,22 +50,26 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let source = Source::open(&self.home)?;
         let stop = self.follow.then(stop_request).transpose()?;
+        let (pulse, patience) = (Pulse::default(), Duration::from_secs(self.patience_s));
+        let (beating, failed) =
+            (pulse.clone(), format!("cannot back up to {}", self.folder.display()));
+        let context = failed.clone();
         let work = kestrel_work::blocking(move || {
+            let source = Source::open(&self.home)?;
             Urgency::Background.adopt();
-            self.copy(source)
-                .with_context(|| format!("cannot back up to {}", self.folder.display()))
+            self.copy(source, Progress::watched(move || beating.beat())).context(context)
         });
         tokio::select! {
             outcome = work => outcome,
             // The folder is sound at every moment.
             Some(()) = futures::future::OptionFuture::from(stop) => Ok(()),
+            hang = pulse.stops(patience) => Err(hang.context(failed)),
         }
     }
 
-    fn copy(&self, source: Source) -> Result<()> {
-        let copier = Copier::new(source, &self.folder)?;
+    fn copy(&self, source: Source, progress: Progress) -> Result<()> {
+        let copier = Copier::new(source, &self.folder, progress)?;
         match self.follow {
             true => follow(copier, self.renew_after, Duration::from_secs(self.patience_s)),
             false => once(copier),
@@ -75,7 +83,8 @@ fn once(mut copier: Copier) -> Result<()> {
         match copier.step()? {
             Step::Busy => {}
             _ if !copier.has_scrubbed() => {}
-            Step::Level => return copier.report(),
+            Step::Level if copier.take_newer_from_archives()? => {}
+            Step::Level => return copier.report().and_then(|()| copier.ensure_mended()),
             Step::Behind(why) if tries == TRIES => return Err(why.context(copier.restores()?)),
             Step::Behind(_) => {
                 tries += 1;

@@ -156,17 +156,31 @@ pub fn is_reached(checkpoint: &Checkpoint, height: u64, genesis: &Genesis) -> bo
 }
 
 /// Tells of work that takes long, every few seconds.
-pub struct Progress(Instant);
+pub struct Progress {
+    told: Instant,
+    /// It is called each time, also if nothing is said.
+    on_step: Box<dyn Fn() + Send>,
+}
 
 impl Progress {
     pub fn new() -> Self {
-        Self(Instant::now())
+        Self::watched(|| ())
+    }
+
+    pub fn watched(on_step: impl Fn() + Send + 'static) -> Self {
+        Self { told: Instant::now(), on_step: Box::new(on_step) }
+    }
+
+    /// Notes that the work goes on.
+    pub fn step(&self) {
+        (self.on_step)();
     }
 
     pub fn tell(&mut self, what: std::fmt::Arguments) {
-        if self.0.elapsed() >= PROGRESS_EVERY {
+        self.step();
+        if self.told.elapsed() >= PROGRESS_EVERY {
             eprintln!("{what}");
-            self.0 = Instant::now();
+            self.told = Instant::now();
         }
     }
 }

@@ -8,6 +8,7 @@ mod refounding;
 #[cfg(target_os = "linux")]
 mod restores;
 mod small_damage;
+mod with_archives;
 
 use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
 

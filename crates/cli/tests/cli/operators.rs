@@ -68,6 +68,10 @@ fn a_node_shows_its_build_its_payments_and_its_backup_and_gives_leave_only_to_op
     shell.ok("wait --for safe-to-stop --timeout 2m --home net/node0");
     shell.ok("db backup --home net/node0 net/node0/backup");
     eventually(|| metric("backup_age_seconds") < Some(600.0));
+    // So it is after a refounding, while the folder has the old chain.
+    shell.ok("testnet other --validators 4 --accounts 1");
+    shell.write("net/node0/backup/genesis.json", shell.read("other/genesis.json"));
+    eventually(|| metric("backup_age_seconds") > Some(1e9));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -26,6 +26,8 @@ pub const BACKED_UP_HEIGHT: &str = "height-";
 /// While this file is in `data/`, a restore has not ended. Each folder that it writes to has one too, since
 /// another disk may take that folder's place.
 const RESTORING_FILE: &str = "restoring";
+/// What the one in `data/` holds once all is written, and only the marks are left to remove.
+const WRITTEN: &[u8] = b"written\n";
 
 impl Home {
     /// Fails if the data is that of a restore or a move which has not ended, or the home has left its chain.
@@ -44,6 +46,28 @@ impl Home {
 
     fn restored_folders(&self) -> [PathBuf; 3] {
         [self.state_dir(), self.chain_dir(), self.consensus_dir()]
+    }
+
+    /// Ends a restore that was cut short after it had written everything. False if there is none.
+    pub fn end_written_restore(&self) -> Result<bool, HomeError> {
+        let is_written = self.is_restore_written();
+        if is_written {
+            self.remove_marks().map_err(HomeError::io(&self.data))?;
+        }
+        Ok(is_written)
+    }
+
+    fn is_restore_written(&self) -> bool {
+        fs::read(self.data.join(RESTORING_FILE)).is_ok_and(|it| it == WRITTEN)
+    }
+
+    fn remove_marks(&self) -> io::Result<()> {
+        for folder in self.restored_folders() {
+            present([folder.join(RESTORING_FILE)])?.iter().try_for_each(fs::remove_file)?;
+            sync_folder(&folder)?;
+        }
+        fs::rename(self.data.join(RESTORING_FILE), self.data.join(RESTORED_FILE))?;
+        sync_folder(&self.data)
     }
 
     /// Refuses a home that has any state, block or vote, but for those of a restore that was cut short.
@@ -136,6 +160,9 @@ impl Restoring<'_> {
     /// Removes all that it has written. In any doubt the mark stays, on which no node starts.
     pub fn cancel(&self) -> io::Result<()> {
         let data = &self.home.data;
+        if self.home.is_restore_written() {
+            return Ok(());
+        }
         if !has_mark(data)? {
             mark(data)?;
         }
@@ -150,9 +177,13 @@ impl Restoring<'_> {
     pub fn end(&self) -> Result<(), HomeError> {
         let Home { path, data, .. } = self.home;
         create_durably(path, &self.home.chain_dir())?;
-        self.release_folders()
-            .and_then(|()| fs::rename(data.join(RESTORING_FILE), data.join(RESTORED_FILE)))
-            .and_then(|()| sync_folder(data))
+        let note = || {
+            let mut mark = File::create(data.join(RESTORING_FILE))?;
+            mark.write_all(WRITTEN).and_then(|()| mark.sync_all())
+        };
+        self.ensure_same_folders()
+            .and_then(|()| note())
+            .and_then(|()| self.home.remove_marks())
             .map_err(HomeError::io(data))
     }
 
@@ -160,12 +191,5 @@ impl Restoring<'_> {
         let is_same =
             self.home.restored_folders().iter().all(|it| matches!(has_mark(it), Ok(true)));
         is_same.then_some(()).ok_or_else(|| io::Error::other("a disk in it has gone away"))
-    }
-
-    fn release_folders(&self) -> io::Result<()> {
-        self.ensure_same_folders()?;
-        let release =
-            |it: &PathBuf| fs::remove_file(it.join(RESTORING_FILE)).and_then(|()| sync_folder(it));
-        self.home.restored_folders().iter().try_for_each(release)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use kestrel_chain::{ArchiveState, HistoryReport};
 use kestrel_disk::{Disk, Impatient};
-use kestrel_ledger::{Block, unix_ms};
+use kestrel_ledger::{Block, ChainId, Genesis, unix_ms};
 use kestrel_mempool::Waiting;
 use kestrel_work::blocking;
 use parking_lot::Mutex;
@@ -20,7 +20,10 @@ use prometheus_client::{
 use tokio::time::sleep;
 
 use super::Api;
-use crate::{evidence, home::BACKED_UP_HEIGHT};
+use crate::{
+    evidence,
+    home::{BACKED_UP_HEIGHT, GENESIS_FILE},
+};
 
 const LOOK_AT_THE_POOL: Duration = Duration::from_secs(1);
 const LOOK_AT_FOLDERS: Duration = Duration::from_secs(5);
@@ -118,13 +121,23 @@ impl Api {
         tokio::join!(pool, folders);
     }
 
-    /// The timestamp of the newest block that a backup restores. Another node's backup may be ahead of this node.
+    /// The timestamp of the newest block of this chain that a backup restores. Another node's backup may be ahead of this node.
     async fn backed_up_to(&self, folder: Arc<Impatient>) -> Option<u64> {
-        let names = blocking(move || folder.list()).await.ok()?;
+        let (names, of) = blocking(move || Some((folder.list().ok()?, chain_of(&folder)?))).await?;
         let heights =
             names.iter().filter_map(|it| it.strip_prefix(BACKED_UP_HEIGHT)?.parse::<u64>().ok());
         let (height, chain) = (heights.max()?, &self.0.node.get()?.chain);
+        (of == *chain.genesis().chain_id()).then_some(())?;
         let tip = chain.tip().borrow().as_ref()?.height();
         Some(chain.header(height.min(tip)).await.ok()?.timestamp)
     }
+}
+
+/// Whose backup the folder has. Blocks on the disk.
+fn chain_of(folder: &Impatient) -> Option<ChainId> {
+    const MOST_BYTES: u64 = 16 << 20;
+    let file = folder.open(GENESIS_FILE).ok()?;
+    let mut text = vec![0; file.size().ok()?.min(MOST_BYTES) as usize];
+    file.read(0, &mut text).ok()?;
+    Some(*serde_json::from_slice::<Genesis>(&text).ok()?.chain_id())
 }

@@ -126,3 +126,21 @@ async fn the_newest_blocks_of_a_halted_chain_are_archived() {
     long.grow(70, &[&node]).await;
     eventually(async || server.get(&long.object(16)).is_some()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn headers_that_no_node_has_are_read_from_the_archives() {
+    let (mut long, servers) = (Long::new(), [(); 2].map(|()| Server::default()));
+    let node = long.start(0, Options::default(), both(&servers).await, 1);
+    long.grow(FILE + 100, &[&node]).await;
+    eventually(async || files(&node) == [1]).await;
+    node.chain.flush().await.unwrap();
+    let dir = node.stop();
+    fs::remove_file(dir.path().join("0000000000.headers-v1")).unwrap();
+    // Neither archive alone has them all.
+    servers[0].set(&long.object(512), None);
+    servers[1].set(&long.object(32), Some(vec![7; 3000].into()));
+    let options = Options { dir: Some(dir), ..Options::default() };
+    let node = long.start(FOLLOWER, options, both(&servers).await, 1);
+    long.assert_serves(&node, 1..=50).await;
+    eventually(async || missing(&node) == Some(0)).await;
+}

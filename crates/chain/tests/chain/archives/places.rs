@@ -111,3 +111,25 @@ async fn blocks_are_not_left_to_archives_that_never_answer_unless_the_bound_is_r
     eventually(async || missing(&node) == Some(0) && node.chain.block(1).await.is_ok()).await;
     assert_eq!(full.chain.block(1).await, Err(Absent::NotYet));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keeper_at_the_address_of_a_server_is_no_second_place() {
+    let (mut long, server) = (Long::new(), Server::default());
+    let keeper = long.start(0, Options::default(), Vec::new(), 0);
+    // On this machine, the same port is the same server at any of its addresses.
+    let port = keeper.network.address().as_str().parse::<std::net::SocketAddr>().unwrap().port();
+    let listener = tokio::net::TcpListener::bind(("127.0.0.2", port)).await.unwrap();
+    let places = [bucket("127.0.0.2", server.serve(listener), "a", "a"), server.place().await];
+    let mut indexes = 1..;
+    let [beside, apart] = places.map(|place| {
+        let node = long.start(indexes.next().unwrap(), Options::default(), vec![place], 1);
+        node.chain.name_keepers(vec![keeper.network.address().clone()]);
+        node
+    });
+    long.grow(FILE + 100, &[&beside, &apart, &keeper]).await;
+    has_archived(&beside).await;
+    asking(&apart, || (beside.chain.approach_gate(), files(&apart) == [1]).1).await;
+    let asked = tokio::time::Instant::now();
+    asking(&beside, || asked.elapsed() > Duration::from_secs(8)).await;
+    assert!(beside.chain.history_report().is_stuck && files(&beside) == [0, 1]);
+}

@@ -39,7 +39,10 @@ pub struct Server(pub Arc<Mutex<Content>>);
 impl Server {
     /// Opens one more port.
     pub async fn listen(&self) -> u16 {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        self.serve(TcpListener::bind("127.0.0.1:0").await.unwrap())
+    }
+
+    pub fn serve(&self, listener: TcpListener) -> u16 {
         let port = listener.local_addr().unwrap().port();
         let router = Router::new().fallback(answer).layer(DefaultBodyLimit::disable());
         tokio::spawn(axum::serve(listener, router.with_state(self.clone())).into_future());

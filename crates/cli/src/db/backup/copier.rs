@@ -3,18 +3,21 @@
 //! Each step works out anew, from the blocks and pieces that it has verified, what the folder restores.
 //! An error is the folder's own, or is for good. All else that holds it back is [`Step::Behind`].
 
-use std::{ops::RangeInclusive, path::Path};
+use std::{ops::RangeInclusive, path::Path, thread::sleep};
 
-use anyhow::{Error, Result, anyhow};
-use kestrel_chain::{Anchors, BlockFolder, CopyError, own_checkpoint, save_own_checkpoint};
-use kestrel_ledger::Checkpoint;
+use anyhow::{Error, Result, anyhow, bail};
+use kestrel_chain::{
+    Anchors, ArchiveReader, BlockFolder, CopyError, own_checkpoint, save_own_checkpoint,
+};
+use kestrel_gates::copies::without;
+use kestrel_ledger::{BLOCK_TIME, Checkpoint, Trust};
 use kestrel_node::home::{BACKED_UP_BLOCKS, BACKED_UP_PIECES};
 use kestrel_store::Backup;
 use rangemap::RangeInclusiveSet;
 
-use super::source::Source;
+use super::{confirmation::Confirmation, source::Source};
 use crate::db::{
-    describe_blocks,
+    archives, describe_blocks,
     folder::{Folder, Progress, is_reached},
     pins, root_at,
     scrub::Scrub,
@@ -35,6 +38,8 @@ pub struct Copier {
     pass: Pass,
     /// The newest block that has been taken.
     top: u64,
+    /// The validators up to the last block that was taken.
+    trust: Trust,
     progress: Progress,
 }
 
@@ -46,13 +51,18 @@ struct Pass {
     left_out: RangeInclusiveSet<u64>,
     /// The oldest piece that the pass before relied on. It counts until this one has seen all pieces.
     earlier: Option<u64>,
-    /// Whether the scrub was done at the last report.
-    reported: Option<bool>,
+    /// The damaged blocks that the archives have been asked for.
+    sought: RangeInclusiveSet<u64>,
+    /// It was taken before the pass began.
+    confirmation: Confirmation,
+    /// Whether the scrub was done at the last report, and whether the folder was confirmed.
+    reported: Option<(bool, bool)>,
 }
 
 impl Pass {
     /// The last was at the height `since`.
     fn new(source: &Source, folder: &Folder, since: u64) -> Result<Self> {
+        let confirmation = Confirmation::take(&source.home);
         let pieces = Backup::open(&folder.path.join(BACKED_UP_PIECES))?;
         let oldest = pieces.pieces().iter().map(|it| it.height()).min().min(folder.height()?);
         let added = source.blocks().map_or(0, |(_, top)| top.saturating_sub(since));
@@ -64,21 +74,23 @@ impl Pass {
             scrub,
             left_out: RangeInclusiveSet::new(),
             earlier: None,
+            sought: RangeInclusiveSet::new(),
+            confirmation,
             reported: None,
         })
     }
 }
 
 impl Copier {
-    pub fn new(source: Source, to: &Path) -> Result<Self> {
-        let (folder, mut progress) = (Folder::to_write(to, &source.genesis)?, Progress::new());
+    pub fn new(source: Source, to: &Path, mut progress: Progress) -> Result<Self> {
+        let (folder, trust) = (Folder::to_write(to, &source.genesis)?, Trust::new(&source.genesis));
         let top = folder.height()?.unwrap_or(0);
         let mut pass = Pass::new(&source, &folder, top)?;
         // A run that was cut short may not have synced its blocks.
         while !pass.scrub.is_past_the_newest() {
             pass.scrub.go_on(&pass.blocks, &folder, &mut progress)?;
         }
-        Ok(Self { source, folder, pass, top, progress })
+        Ok(Self { source, folder, pass, top, trust, progress })
     }
 
     pub fn top(&self) -> u64 {
@@ -106,6 +118,7 @@ impl Copier {
     }
 
     pub fn step(&mut self) -> Result<Step> {
+        self.progress.step();
         self.folder.ensure_in_place()?;
         if !self.has_its_files()? {
             eprintln!("warning: files have gone from the folder, so it is checked anew");
@@ -115,10 +128,70 @@ impl Copier {
         let settings = self.source.read_settings();
         // At every step, since the node may drop its old blocks while a large state is copied.
         let hindrance = self.take_blocks()?.or(settings.err());
+        if hindrance.is_none() {
+            self.mend_from_archives()?;
+        }
         Ok(match (self.take_state()?, hindrance) {
             (Step::Level | Step::Behind(_), Some(hindrance)) => Step::Behind(hindrance),
+            (Step::Level, None) if self.pass.confirmation.is_near(self.top) => {
+                sleep(BLOCK_TIME / 4);
+                Step::Busy
+            }
             (step, _) => step,
         })
+    }
+
+    /// The folder's damaged blocks that the node does not have, if it leaves blocks to archives.
+    fn unmended(&self) -> RangeInclusiveSet<u64> {
+        let config = &self.source.config.chain;
+        if config.archive.is_empty() {
+            return RangeInclusiveSet::new();
+        }
+        let lost = config.lost_blocks.iter().map(|it| it.0[0]..=it.0[1]).collect();
+        without(self.pass.blocks.damaged(1..=self.top), &lost)
+    }
+
+    /// Asks for each damaged block once in a pass.
+    fn mend_from_archives(&mut self) -> Result<()> {
+        let wanted = without(self.unmended(), &self.pass.sought);
+        if let Some(mut archives) = (!wanted.is_empty()).then(|| self.archives()).flatten() {
+            let tell = |at| self.progress.tell(format_args!("mending old blocks, at {at}"));
+            archives.mend(&self.pass.blocks, &wanted, &self.trust, tell)?;
+            archives.failures().for_each(|it| eprintln!("warning: {it}"));
+        }
+        self.pass.sought.extend(wanted);
+        Ok(())
+    }
+
+    /// Unless a poll has confirmed the folder, the archives may have final blocks that the node lacks. True if it has
+    /// taken any.
+    pub fn take_newer_from_archives(&mut self) -> Result<bool> {
+        let before = self.top;
+        if let Some(mut archives) = (!self.is_confirmed()).then(|| self.archives()).flatten() {
+            let tell = |at| self.progress.tell(format_args!("reading the archives, at block {at}"));
+            self.top =
+                archives.extend(&self.pass.blocks, (before, u64::MAX), &mut self.trust, tell)?;
+            archives.failures().for_each(|it| eprintln!("warning: {it}"));
+        }
+        Ok(self.top > before)
+    }
+
+    fn archives(&self) -> Option<ArchiveReader> {
+        let Source { home, config, genesis, .. } = &self.source;
+        archives(home, config, genesis).inspect_err(|it| eprintln!("warning: {it:#}")).ok()
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.pass.confirmation.confirms(self.top)
+    }
+
+    /// Fails if a restore would find damage that the node's archives should have mended.
+    pub fn ensure_mended(&self) -> Result<()> {
+        let Some(heights) = self.unmended().last().cloned() else { return Ok(()) };
+        bail!(
+            "its block {} is damaged, and neither the node nor an archive gives it",
+            heights.end()
+        )
     }
 
     fn has_its_files(&self) -> Result<bool> {
@@ -141,6 +214,7 @@ impl Copier {
         let taken = self.pass.blocks.take(&from, 1..=top, &anchors, &self.pass.left_out, tell);
         let outcome = taken.and_then(|taken| {
             (self.top, self.pass.left_out) = (self.top.max(top), taken.left_out);
+            self.trust = taken.trust;
             from.ensure_end_at(top, reached)?;
             if taken.lacks_handovers { Err(CopyError::Handovers) } else { Ok(()) }
         });
@@ -261,12 +335,12 @@ impl Copier {
 
     /// Whether this pass has got further since its last report.
     pub fn has_news(&self) -> bool {
-        self.pass.reported != Some(self.has_scrubbed())
+        self.pass.reported != Some((self.has_scrubbed(), self.is_confirmed()))
     }
 
     /// Says what a folder that is level has.
     pub fn report(&mut self) -> Result<()> {
-        self.pass.reported = Some(self.has_scrubbed());
+        self.pass.reported = Some((self.has_scrubbed(), self.is_confirmed()));
         self.prune()?;
         if let Some(range) = self.pass.left_out.last() {
             let (last, count) = (range.end(), self.pass.left_out.iter().cloned().flatten().count());
@@ -274,6 +348,10 @@ impl Copier {
                 "warning: the node's block {last} is damaged or has no proof, and was left out \
                  ({count} in all)"
             );
+        }
+        if !self.is_confirmed() {
+            let (top, why) = (self.top, &self.pass.confirmation);
+            eprintln!("warning: unconfirmed: blocks above {top} may be final, since {why}");
         }
         let blocks = describe_blocks(&self.pass.blocks, self.top);
         say!("{} has the state at height {}, and {blocks}", self.folder.path.display(), self.top);

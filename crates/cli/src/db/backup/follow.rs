@@ -27,6 +27,9 @@ pub fn follow(mut copier: Copier, renew_after: u32, patience: Duration) -> Resul
                 let has_warned = lag.take().is_some_and(|it: Lag| it.warned.is_some());
                 if copier.has_news() || has_warned {
                     copier.report()?;
+                    if let Err(error) = copier.ensure_mended() {
+                        eprintln!("warning: {error}");
+                    }
                 }
                 if quiet.0 != copier.top() {
                     quiet = (copier.top(), Instant::now());

@@ -14,7 +14,7 @@ use kestrel_node::{
 };
 
 pub struct Source {
-    home: PathBuf,
+    pub home: PathBuf,
     pub genesis: Genesis,
     pub config: Config,
     /// Newest first.

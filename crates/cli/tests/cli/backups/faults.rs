@@ -311,3 +311,15 @@ fn a_false_certificate_in_the_folder_is_mended_although_its_checksum_fits() {
     let restored = kestrel_chain::BlockFolder::open(&shell.path("net/node4/data/chain")).unwrap();
     assert!(restored.certificate(kept).is_some());
 }
+
+#[test]
+fn a_backup_whose_folder_hangs_ends_and_says_so() {
+    let (shell, ..) = halted_chain();
+    // To open a pipe waits for its other end.
+    let lock = shell.path("kept/readers");
+    fs::remove_file(&lock).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &lock, rustix::fs::Mode::RWXU).unwrap();
+    let mut backup = shell.start(&format!("{BACK_UP} --follow --patience-s 1"), "log");
+    eventually(|| !backup.is_running());
+    assert!(backup.wait().code() == Some(1) && shell.read("log").contains("has not answered"));
+}

@@ -14,6 +14,11 @@ use crate::{shell::Shell, slow_disk::preload};
 
 /// Has later commands run `action` in C whenever they seal a piece.
 fn on_sealing(shell: &mut Shell, action: &str) {
+    on_naming(shell, ".seal", action);
+}
+
+/// The same, whenever they give a file a `name` like this.
+fn on_naming(shell: &mut Shell, name: &str, action: &str) {
     let code = format!(
         r#"
         #include <fcntl.h>
@@ -22,7 +27,7 @@ fn on_sealing(shell: &mut Shell, action: &str) {
         #include <string.h>
         #include <sys/stat.h>
         int rename(const char *from, const char *to) {{
-            if (strstr(to, ".seal")) {{ {action}; }}
+            if (strstr(to, "{name}")) {{ {action}; }}
             return renameat(AT_FDCWD, from, AT_FDCWD, to);
         }}"#
     );
@@ -130,4 +135,15 @@ fn after_a_killed_restore_no_command_deletes_a_disk_that_it_never_wrote_to() {
     // The half state keeps its own mark.
     shell.ok(&db("put-back old"));
     fails(&shell, &db("verify"), "was cut short");
+}
+
+#[test]
+fn a_restore_that_is_killed_as_it_removes_its_marks_ends_when_it_is_run_again() {
+    let (mut shell, ..) = halted_chain();
+    on_naming(&mut shell, "/restored", "raise(SIGKILL)");
+    assert_eq!(shell.output(RESTORE).status.code(), None);
+    shell.variables.clear();
+    fails(&shell, "db verify --home net/node4", "was cut short");
+    shell.ok(RESTORE);
+    assert!(shell.ok("db verify --home net/node4").contains("sound"));
 }
