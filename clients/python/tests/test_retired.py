@@ -47,11 +47,17 @@ def forged(genesis, height, changes):
 
 
 @asynccontextmanager
-async def client_of(genesis, handle, is_stale):
+async def serving(handle):
     app = web.Application()
     app.router.add_route("*", "/{path:.*}", handle)
     async with Server(app, host="127.0.0.1") as server:
-        url, checkpoint = str(server.make_url("")), checkpoint_of(genesis)
+        yield str(server.make_url(""))
+
+
+@asynccontextmanager
+async def client_of(genesis, handle, is_stale):
+    async with serving(handle) as url:
+        checkpoint = checkpoint_of(genesis)
         async with Client(url, genesis, checkpoint, accept_stale=is_stale, timeout_s=60) as client:
             yield client
 

@@ -47,19 +47,20 @@ pub async fn follow(home: PathBuf, network: Network, mut listed: Option<HashSet<
         }
         let problem =
             match (blocking(move || read_config(&home)).await.map(|it| keys(&it)), &listed) {
-                (Ok(Some(read)), Some(before)) => {
+                (Ok(read), Some(before)) if read.is_some() || !is_configured => {
+                    let problem = read.is_none().then(|| CLOSED.into());
+                    let read = read.unwrap_or_default();
                     if read != *before {
                         tracing::info!(keys = read.len(), "the list of admitted nodes has changed");
                         network.admit(read.clone());
                         listed = Some(read);
                     }
-                    None
+                    problem
                 }
                 (Ok(Some(_)), None) => {
                     Some("this node answers anybody until it is restarted".into())
                 }
-                (Ok(None), Some(_)) if !is_configured => Some(CLOSED.into()),
-                (Ok(None), Some(_)) => {
+                (Ok(_), Some(_)) => {
                     Some("`admitted` is gone, and its last list holds until a restart".into())
                 }
                 (Err(error), Some(_)) => {

@@ -97,10 +97,16 @@ fn a_validator_without_the_setting_closes_itself_for_good_and_then_follows_its_l
     fleet.set(3, "admitted", Some(&format!("[{:?}]", key.trim())));
     eventually(|| fleet.height(4) > 0);
 
-    // Its operator opens it again. It reads its config twice before it is restarted.
+    // Its operator opens it again. It follows its config until it is restarted, and without a list admits nobody.
     let mark = fleet.shell.path("net/node3/private");
     fs::remove_file(&mark).unwrap();
-    for (keys, news) in [(Some("[]"), "has changed keys=0"), (None, "has closed itself")] {
+    let listed = format!("[{:?}]", key.trim());
+    for (keys, news) in [
+        (None, "has changed keys=0"),
+        (Some(listed.as_str()), "has changed keys=1"),
+        (Some("[]"), "has changed keys=0"),
+        (None, "has closed itself"),
+    ] {
         let count = |fleet: &Fleet| fleet.shell.read("net/node3.log").matches(news).count();
         let before = count(&fleet);
         fleet.set(3, "admitted", keys);

@@ -122,3 +122,19 @@ fn a_client_cannot_hide_anothers_transfer_behind_its_junk() {
     assert!([2, 1].iter().all(|client| pool.outbox.claim(Client::Api(peer(*client)), &[honest])));
     assert!(pool.forwarded(2).contains(&honest.1));
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "later ones from lower addresses have passed it")]
+fn a_backlog_from_many_addresses_is_served_by_age() {
+    let (mut pool, oldest) = (Pool::new(Config::default()), pay(1, 9, 1, 0));
+    pool.send(255, &[oldest]);
+    for block in 0..20 {
+        for client in 10 * block..10 * (block + 1) {
+            pool.send(client, &valid(client.into()..u64::from(client) + 1));
+        }
+        let served = Vec::from_iter(pool.forwarded(10).into_iter().map(|it| (it.id(), it)));
+        pool.finalize(&served);
+    }
+    assert!(!pool.outbox.holds(&oldest.0), "later ones from lower addresses have passed it");
+}
