@@ -54,26 +54,19 @@ fn run(scenario: &str) -> Passed {
 }
 
 fn run_with(scenario: &str, arguments: &[&str]) -> Passed {
-    try_to_run(scenario, arguments).unwrap_or_else(|told| panic!("{told}"))
-}
-
-/// The error is all that the lab has said.
-fn try_to_run(scenario: &str, arguments: &[&str]) -> Result<Passed, String> {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join(scenario);
     let _turn = wait_for_cores();
     let logs = ("RUST_LOG", "info,kestrel_sync::blocks=debug");
     let output = lab(scenario, &out).args(arguments).envs([logs]).output().unwrap();
     let told = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
-    if !output.status.success() {
-        return Err(format!("{told}\nThe record and the logs are in {}", out.display()));
-    }
+    assert!(output.status.success(), "{told}\nThe record and the logs are in {}", out.display());
 
     let report: Value =
         serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap();
     for checked in ["blocks", "transfers", "answers", "votes"] {
         assert_ne!(report["checked"][checked], 0, "{told}");
     }
-    Ok(Passed { out, report })
+    Passed { out, report }
 }
 
 impl Passed {
@@ -135,15 +128,7 @@ fn a_wrong_root_gets_no_honest_vote() {
 #[test]
 #[should_panic(expected = "payments wait")]
 fn lost_packets_delay_no_payments_without_udp_and_bbr() {
-    let run = try_to_run("lossy-tcp", &[]).unwrap_or_else(|told| {
-        // At its worst, the backlog outlasts the minute that the lab waits for it.
-        let failures = Vec::from_iter(told.lines().filter(|line| line.starts_with("FAILED: ")));
-        match failures[..] {
-            [only] if only.ends_with("never became final") => panic!("payments wait: {only}"),
-            _ => panic!("{told}"),
-        }
-    });
-    let median = run.report["windows"][0]["finality_ms"]["p50"].as_f64().unwrap();
+    let median = run("lossy-tcp").report["windows"][0]["finality_ms"]["p50"].as_f64().unwrap();
     assert!(median < 3000.0, "payments wait {median} ms");
 }
 

@@ -33,7 +33,7 @@ impl Caller {
         let flags = match style {
             Style::NoWait => "--no-wait".into(),
             Style::Once => format!("--once {to}.{file}"),
-            Style::Named => format!("--name {to}.{file} --new-folder"),
+            Style::Named => format!("--name {to}.{file}"),
             Style::Plain | Style::ById => String::new(),
         };
         let line = format!("send --key my.key --record record --to {to} --amount {amount} {flags}");
@@ -75,6 +75,11 @@ fn check(first: Style, second: Style, amounts: [u64; 2]) {
         // Most plays begin with what the last ones have left in the folder, and some with none.
         if kills[1] == 0 {
             let _ = fs::remove_dir_all(wallet.shell.path("record.payments"));
+            if matches!(first, Style::Named) || matches!(second, Style::Named) {
+                // It makes no payment, since no ticket is all zeros.
+                let vouch = "send --key my.key --record record --new-folder --resume";
+                wallet.shell.fails(&format!("{vouch} {}", "0".repeat(64)), "has no payment");
+            }
         }
         let mut callers =
             [Caller::new(first, to, amounts[0], "a"), Caller::new(second, to, amounts[1], "b")];
