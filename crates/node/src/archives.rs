@@ -67,9 +67,12 @@ fn place(home: &Path, archive: &Archive) -> io::Result<Place> {
         Archive::Bucket(bucket) => bucket,
     };
     let path = home.join(&bucket.credentials);
+    // The setting is not quoted before it has proved to be a file's name, since it may be the secret itself.
+    let text = fs::read_to_string(&path).map(Zeroizing::new).map_err(|error| {
+        io::Error::other(format!("`credentials` must name a file with KEY_ID:SECRET: {error}"))
+    })?;
     ensure_private(&path).map_err(io::Error::other)?;
     let wrong = || io::Error::other(format!("{} must hold KEY_ID:SECRET", path.display()));
-    let text = Zeroizing::new(fs::read_to_string(&path).map_err(|_| wrong())?);
     let (id, secret) = text.trim().split_once(':').ok_or_else(wrong)?;
     let region = bucket.region.as_deref().unwrap_or("us-east-1");
     Place::bucket(&bucket.url, &Credentials { id, secret, region })

@@ -6,6 +6,6 @@
 
 **The cause.** The parser quotes a value of the wrong kind, and an error about a file quotes its name.
 
-**The fix.** For any setting, the error gives the line and what was expected, and not the value. `credentials` is still quoted.
+**The fix.** For any setting, the error gives the line and what was expected, and not the value. `credentials` is quoted only once a file of that name has been read.
 
 **The test** is `a_secret_in_the_wrong_place_of_the_settings_is_not_logged` in `crates/cli/tests/cli/homes.rs`.
