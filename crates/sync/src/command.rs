@@ -4,10 +4,13 @@ use kestrel_trie::{LoosePaths, Position};
 use tokio::sync::oneshot;
 
 use crate::lookup::Load;
+use crate::overtaken::Queried;
 
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
+    /// The paths of a query are to be stored, whatever is skipped meanwhile.
+    Keep(Queried),
     /// The head is to move to `height` without a block's paths, until that has `ended`.
     Skip {
         height: u64,

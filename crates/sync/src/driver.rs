@@ -6,7 +6,7 @@ mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use kestrel_trie::{Key, Position};
@@ -21,9 +21,11 @@ use crate::command::{Command, Delivery, Reach, Waiter};
 use crate::fill::{self, Arrival, Fill, Scan, Stored};
 use crate::load::Load;
 use crate::lookup::{self, Lookups};
+use crate::overtaken::Overtaken;
 use crate::params::driver::{
     COMPLETE_TICK, INCOMPLETE_TICK, REFRESH_PEERS, SIZE_DEADLINE, SIZE_SAMPLE,
 };
+use crate::params::queries::KEEP_DEADLINE;
 use crate::peers::{CallId, PeerId, Peers, Probe, Served};
 use crate::priority::Priority;
 use crate::shared::Shared;
@@ -74,6 +76,7 @@ struct Driver<T: Transport> {
     untold: Vec<oneshot::Sender<Reach>>,
     /// The height of the last. Nothing leads from there to an older version.
     skipped_to: u64,
+    overtaken: Overtaken,
     rng: ChaCha8Rng,
 }
 
@@ -142,6 +145,7 @@ impl<T: Transport> Driver<T> {
             skips: 0,
             untold: Vec::new(),
             skipped_to: 0,
+            overtaken: Overtaken::default(),
             rng,
         }
     }
@@ -156,6 +160,7 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
+            Command::Keep(queried) => self.overtaken.watch(now, queried),
             Command::Skip { height, reply, ended } => {
                 (self.skips, self.skipped_to) = (self.skips + 1, height);
                 self.untold.push(reply);
@@ -244,6 +249,13 @@ impl<T: Transport> Driver<T> {
                 Ok(_) => Event::Imported,
                 Err(error) => Event::CannotStore(None, error),
             });
+        }
+        if !self.is_importing
+            && self.skips == 0
+            && let Some((keys, tries)) =
+                self.overtaken.take(now, self.shared.imports.is_empty(), self.skipped_to)
+        {
+            self.look_up_again(keys, tries + 1);
         }
         if !self.untold.is_empty()
             && !self.is_importing
@@ -349,15 +361,31 @@ impl<T: Transport> Driver<T> {
     /// Looks up random keys like any query: first in the store, and then at peers.
     fn estimate_size(&mut self) {
         let keys: Vec<_> = (0..SIZE_SAMPLE).map(|_| Key(self.rng.random())).collect();
-        let (shared, commands) = (self.shared.clone(), self.commands.upgrade());
+        let load = self.query_at_the_head(SIZE_DEADLINE);
         let estimate = async move {
-            let (version, deadline) = (shared.store.head()?, (now() + SIZE_DEADLINE).into());
-            let (priority, asked) = (Priority::Query, Arc::default());
-            let load = Load { shared, commands: commands?, version, priority, deadline, asked };
-            let (proof, unsettled) = load.for_query(keys.clone()).await.ok()?;
+            let (proof, unsettled) = load?.for_query(keys.clone()).await.ok()?;
             (unsettled == 0).then(|| fill::estimate_size(&proof.to_fragment(), &keys))
         };
         self.spawn(async move { Event::Sized(estimate.await) });
+    }
+
+    fn look_up_again(&mut self, keys: Vec<Key>, tries: u32) {
+        let Some(load) = self.query_at_the_head(KEEP_DEADLINE) else { return };
+        self.tasks.spawn(async move {
+            let _ = load.for_query(keys.clone()).await;
+            load.keep(&keys, tries);
+        });
+    }
+
+    fn query_at_the_head(&self, patience: Duration) -> Option<Load> {
+        Some(Load {
+            shared: self.shared.clone(),
+            commands: self.commands.upgrade()?,
+            version: self.shared.store.head()?,
+            priority: Priority::Query,
+            deadline: (now() + patience).into(),
+            asked: Arc::default(),
+        })
     }
 
     fn remote(&self, id: PeerId) -> Remote<T> {

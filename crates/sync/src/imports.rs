@@ -1,6 +1,6 @@
 //! Verified pieces that wait to be stored, off the path of whoever asked for them.
 //!
-//! None is ever dropped. When too many wait, cold queries are refused until the store has caught up.
+//! None is ever dropped, but a skip can [overtake](crate::overtaken) them. When too many wait, cold queries are refused until the store has caught up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -43,6 +43,10 @@ impl Imports {
             queue.bytes += bytes;
             queue.waiting.push_back((Batch { pieces, is_witness }, bytes));
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().waiting.is_empty()
     }
 
     pub fn has_room_for(&self, asker: Asker) -> bool {

@@ -59,6 +59,7 @@ mod lists;
 mod load;
 mod local;
 mod lookup;
+mod overtaken;
 mod params;
 mod partners;
 mod peers;

@@ -17,6 +17,7 @@ use crate::command::{Command, Delivery};
 use crate::local::reading::{KeyGroup, Read, Reading};
 use crate::local::source::{Outcome, Plan};
 use crate::lookup;
+use crate::overtaken::Queried;
 use crate::params::load::{FEW_KEYS, PEERS_PATIENCE, WATCH};
 use crate::priority::Priority;
 use crate::shared::Shared;
@@ -93,6 +94,14 @@ impl Load {
         let pieces = self.obtain(groups, self.tops(), |_| {}).await?;
         let (paths, unsettled) = self.gather(&keys, pieces).await;
         Ok((paths, unsettled.len()))
+    }
+
+    /// Has the paths of these `keys` kept through skips, if it has fetched any. It was their lookup after so many `tries`.
+    pub fn keep(&self, keys: &[Key], tries: u32) {
+        if self.asked.load(Relaxed) > 0 {
+            let queried = Queried { keys: keys.to_vec(), height: self.version.height(), tries };
+            let _ = self.commands.send(Command::Keep(queried));
+        }
     }
 
     /// What is `known`, and what the store and peers add to it for `groups` by the deadline.

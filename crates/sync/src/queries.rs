@@ -140,6 +140,7 @@ impl Batches {
                     }
                     await_rest(load.finish(begun), held, cold).await;
                 }
+                load.keep(&keys, 0);
             };
             tokio::spawn(async move {
                 tokio::select! {

@@ -179,6 +179,7 @@ impl Syncer {
         }
         self.shared.admit_cold(allowance, asker, keys.len())?;
         let proof = proof(&load, load.for_query(keys.to_vec()).await).await;
+        load.keep(keys, 0);
         allowance.refund(asker, keys.len().saturating_sub(load.asked.load(Relaxed)));
         proof
     }

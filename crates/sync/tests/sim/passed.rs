@@ -99,6 +99,33 @@ async fn skip(node: &Joiner, block: &Block) {
     chain::maintain(&node.store);
 }
 
+/// They are answered just before a skip, during it, and just after.
+#[test]
+fn the_paths_of_queries_are_kept_whenever_a_skip_comes() {
+    simulate(async {
+        let world = world(200_000, 0.0);
+        let joiner = world.join(config(1, false));
+        let asked = Vec::from_iter((0..200).map(|_| world.chain.random_key()));
+        let queries = asked.iter().zip(0..).map(async |(key, index)| {
+            sleep(millis(20 * index)).await;
+            joiner.query(*key).await.unwrap();
+        });
+        let skips = async {
+            for _ in 0..8 {
+                sleep(millis(700)).await;
+                skip(&joiner, &world.chain.grow(2000)).await;
+            }
+        };
+        tokio::join!(futures::future::join_all(queries), skips);
+        sleep(2 * SECOND).await;
+        let head = joiner.store.head().unwrap();
+        let mut asked = asked;
+        asked.sort_unstable();
+        let lost = head.holes(&asked).unwrap().iter().map(|hole| hole.keys.len()).sum::<usize>();
+        assert_eq!(lost, 0);
+    });
+}
+
 #[test]
 fn a_skipped_block_costs_only_the_part_that_is_held_and_all_of_that_still_counts() {
     simulate(async {
