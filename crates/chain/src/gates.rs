@@ -190,6 +190,12 @@ impl Chain {
         offers.known_to.map(|_| offers.count(rule(&self.shared)).state_copies())
     }
 
+    /// How many other validators say that they hold the whole state, and have stopped syncing blocks.
+    pub fn stalled_state_copies(&self) -> usize {
+        let (tip, rule) = (self.shared.height(), rule(&self.shared));
+        self.shared.copies.offers.lock().count(rule).stalled_state_copies(tip)
+    }
+
     /// The blocks that this node is set to keep and lacks, ascending, with how many peers offer them. `None`
     /// until it has counted them, and has asked its peers about them while it was current.
     pub fn lacking_history(&self) -> Option<Vec<Lacking>> {

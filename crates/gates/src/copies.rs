@@ -19,6 +19,8 @@ use crate::{CLAIM_LASTS, HistoryCopies, Intent, Leaver, Parts, heights::size};
 
 /// So many copies of each block are to be left after a wipe.
 const COPIES: usize = 2;
+/// By so many blocks the claim of a peer whose disk works may trail the tip.
+const MOST_UNSYNCED: u64 = 6;
 
 /// A range of blocks, and who else has them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -215,6 +217,13 @@ impl<A> Count<'_, A> {
     /// How many validators hold the whole state.
     pub fn state_copies(&self) -> usize {
         self.of_validators().filter(|it| it.has_state).count()
+    }
+
+    /// How many of those have synced no block near the `tip`. One whose disk has just hung says so only 30 blocks later,
+    /// which is longer than a gate's notice.
+    pub fn stalled_state_copies(&self, tip: u64) -> usize {
+        let is_stalled = |it: &&Claim| it.top.unwrap_or(0).saturating_add(MOST_UNSYNCED) < tip;
+        self.of_validators().filter(|it| it.has_state).filter(is_stalled).count()
     }
 
     /// Of so many, f + 1 are left once the next machine has lost its copy.

@@ -113,6 +113,12 @@ fn a_halt_takes_the_word_of_more_validators_than_may_lie_at_the_nodes_own_height
 }
 
 #[test]
+fn a_state_on_a_disk_that_has_stopped_taking_blocks_is_stalled() {
+    let offers = offers([claim(0, []), Claim { has_state: false, ..claim(1, []) }, claim(9, [])]);
+    assert_eq!([40, 46, 47].map(|tip| offers.count(rule()).stalled_state_copies(tip)), [0, 0, 1]);
+}
+
+#[test]
 fn named_keepers_count_only_in_twos_and_only_once_they_have_read_their_disks() {
     let named = |key| Claim { is_named: key > 7, ..claim(key, [1..=40]) };
     let rule = Rule { is_validator: true, ..rule() };

@@ -96,7 +96,9 @@ pub(super) async fn leave(
     State(api): State<Api>,
     Query(Purpose { wipe_waited_ms }): Query<Purpose>,
 ) -> Reply<Json<Leave>> {
-    let (node, status) = (api.node()?, api.status());
+    let (node, mut status) = (api.node()?, api.status());
+    let stalled = node.chain.stalled_state_copies() as u64;
+    status.other_copies = status.other_copies.map(|it| it.saturating_sub(stalled));
     let (chain, consensus, report) = (&node.chain, node.backend.consensus(), status.report());
     chain.approach_gate();
     let rehearsal = consensus.map_or(Ok(()), |it| watch_the_others(it, chain, &report));
