@@ -74,4 +74,6 @@ So on a long history, replace machines by `safe-to-wipe`, which does not wait fo
 
 `gates/tests/runbook` draws 400 networks of 4 to 9 nodes with up to two archives, a liar, nodes with the fill off and declared losses. In each, an operator wipes up to eight machines, each as soon as a gate allows it.
 Before each wait, rot takes most copies of something, nodes hang, and the disk that is to go fails its reads or is not mounted. Some machines start from another's snapshot, and some lose their state again.
-Nothing may be lost, every gate must open once the faults end, and a restart must cost no reading. `mutants/gates.toml` takes out each fix in turn.
+Nothing may be lost, every gate must open once the faults end, and a restart must cost no reading. `mutants/gates.toml` takes out each fix in turn, and the test failed by seed 66 for each of the seven in `kestrel-gates`.
+
+One mistake showed only on real processes. The note was written once a second, so a node that was stopped as soon as it was ready forgot its readings. A stop now writes it too.

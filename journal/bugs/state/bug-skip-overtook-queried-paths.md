@@ -22,4 +22,4 @@ If the block changed anything below their hole, that had a new hash, and the imp
 
 **What is left.** A stop within about a second of the query can still lose its path.
 
-**Test.** `the_paths_of_queries_are_kept_whenever_a_skip_comes`.
+**Test.** `the_paths_of_queries_are_kept_whenever_a_skip_comes`. With the fix, the tester's script had 0 of 639 accounts refused. On an overloaded machine it gave no verdict in four runs before that.
