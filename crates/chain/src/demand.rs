@@ -223,7 +223,10 @@ pub(crate) async fn is_served(shared: &Arc<Shared>, remote: &Remote, height: u64
     };
     let is_served = timeout(DEMAND_PATIENCE, serve).await.unwrap_or(false);
     let why = "it gives whole objects, but a part of one comes wrong, late or not at all";
-    remote.report(Trouble::Serving, (!is_served).then_some(why));
+    // That is not the trouble if the archive has gone.
+    if is_served || remote.place.has(&remote.mark).await.is_ok() {
+        remote.report(Trouble::Serving, (!is_served).then_some(why));
+    }
     is_served
 }
 

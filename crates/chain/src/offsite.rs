@@ -94,7 +94,8 @@ impl Offsite {
     pub(crate) fn listed_twice(&self) -> Listed {
         let answers =
             |it: &&Arc<Remote>| it.known.lock().seen.is_some_and(|at| at.elapsed() < LISTING_LASTS);
-        let archives = self.remotes().iter().filter(answers).map(|it| (&**it, it.held()));
+        let archives = self.remotes().iter().filter(answers).filter(|it| !it.is_failing());
+        let archives = archives.map(|it| (&**it, it.held()));
         Listed::new(twice(&Vec::from_iter(archives), &Vec::from_iter(self.keepers().into_values())))
     }
 

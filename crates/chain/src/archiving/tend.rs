@@ -131,6 +131,8 @@ impl Tender {
             has_gained |= !(&wanted & &held).is_empty();
             self.tried.extend(without(wanted.clone(), &held));
             if refusal.is_some() {
+                // It is no refusal if the archive has gone.
+                self.remote.place.has(&self.remote.mark).await?;
                 self.refused.extend(wanted);
                 self.remote.report(Trouble::Writing, refusal);
                 break;
