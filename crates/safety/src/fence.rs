@@ -225,13 +225,15 @@ impl<K: Ord + Clone> Fence<K> {
         self.claims_of(voters).count() >= quorum(voters) && remember.count() <= faults(voters.len())
     }
 
-    /// Whether it is [too blank](Self::is_too_blank) in `epoch` only because claims speak of a moment before the set began.
-    pub fn should_begin_again(&self, epoch: Epoch, voters: &[K]) -> bool {
-        let remember = self.claims_of(voters).filter(|claim| claim.ever_signed.is_some());
-        self.believes(epoch)
-            && !self.is_clear(epoch)
-            && self.is_too_blank(voters)
-            && remember.count() > faults(voters.len())
+    /// Whether it is shut in `round` only because claims speak of a moment before the set began. Without those, too few
+    /// may remember, or a liar may be one of the f + 1 that do.
+    pub fn should_begin_again(&self, round: Round, voters: &[K]) -> bool {
+        let with_those = self.high_water_by(voters, |claim| claim.ever_signed);
+        let is_in_the_way =
+            |lower| self.high_water(voters).is_none_or(|it| lower < round && round <= it);
+        self.believes(round.epoch())
+            && !self.is_clear(round.epoch())
+            && with_those.is_some_and(is_in_the_way)
     }
 
     /// Whether it knows from which round on it may sign, even if it is held.
@@ -295,10 +297,19 @@ impl<K: Ord + Clone> Fence<K> {
     }
 
     /// Liars cannot hold this up: it falls as honest answers come in, and needs none of theirs.
+    /// If those are from before the set, the node [asks again](Self::should_begin_again).
     fn high_water(&self, voters: &[K]) -> Option<Round> {
+        self.high_water_by(voters, |claim| self.vouched(claim))
+    }
+
+    fn high_water_by(
+        &self,
+        voters: &[K],
+        vouched: impl Fn(&Claim) -> Option<Round>,
+    ) -> Option<Round> {
         let signed = self.claims_of(voters).map(|claim| claim.signed);
         // Any f + 1 include a signer of every certificate, however many others were wiped.
-        let remembered = self.claims_of(voters).filter_map(|claim| self.vouched(claim));
+        let remembered = self.claims_of(voters).filter_map(vouched);
         let remembered = nth_lowest(faults(voters.len()) + 1, remembered)?;
         let high_water = nth_lowest(quorum(voters), signed)?.max(remembered);
         Some(high_water.max(self.floor))

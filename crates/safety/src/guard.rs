@@ -158,7 +158,7 @@ impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
         let is_due =
             !self.has_begun_again || now.instant() >= self.question.about + BEGIN_AGAIN_AFTER;
         let was_shared = self.tenure.should_begin_again(voters);
-        if is_due && (was_shared || self.fence.should_begin_again(round.epoch(), voters)) {
+        if is_due && (was_shared || self.fence.should_begin_again(round, voters)) {
             if was_shared {
                 self.tenure.begin_again();
             }

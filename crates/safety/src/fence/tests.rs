@@ -67,6 +67,26 @@ fn a_liar_holds_the_fence_up_only_until_the_honest_have_answered() {
 }
 
 #[test]
+fn a_newcomer_asks_again_if_a_liar_vouches_in_place_of_honest_claims_from_before_the_set() {
+    let (voters, now) = (voters(4), round(1, 1));
+    let mut fence = Fence::new(0, Round::zero(), true);
+    fence.learn_of_set(Epoch::new(1));
+    fence.catch_up(Epoch::new(1), true);
+    [1, 2].into_iter().for_each(|it| fence.hear(it, claim(round(0, 30), Round::zero())));
+    assert!(fence.should_begin_again(now, &voters), "too few remember");
+    fence.hear(3, claim(round(1, 500), Round::zero()));
+    assert_eq!(fence.permission(now, &voters), Nothing);
+    assert!(fence.should_begin_again(now, &voters), "the liar holds it up");
+
+    // Nor can a liar's old claim shut the fence again, once it is open.
+    fence.begin_again(Round::zero());
+    [1, 2].into_iter().for_each(|it| fence.hear(it, claim(round(1, 1), Round::zero())));
+    fence.hear(3, claim(round(0, 30), Round::zero()));
+    assert_eq!(fence.permission(round(1, 3), &voters), Everything);
+    assert!(!fence.should_begin_again(round(1, 3), &voters));
+}
+
+#[test]
 fn a_view_is_dead_only_once_a_quorum_has_timed_out_in_it() {
     let voters = voters(9);
     let mut fence = heard(&voters, &[7; 9]);
