@@ -250,6 +250,22 @@ tests:
           - {labels: '{alertname="KestrelNoQuorumMargin", chain="b"}', value: 1}
           - {labels: '{alertname="KestrelValidatorNotVoting"}', value: 1}
 
+  - name: a chain runs with a margin below 0, and another has halted
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_build_info{instance="runs", chain="a"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="runs"}', values: 0+60x30}
+      - {series: 'kestrel_quorum_margin{instance="runs"}', values: -1x30}
+      - {series: 'kestrel_build_info{instance="stands", chain="b"}', values: 1x30}
+      - {series: 'kestrel_last_block_timestamp_seconds{instance="stands"}', values: 0x30}
+      - {series: 'kestrel_quorum_margin{instance="stands"}', values: -1x30}
+    promql_expr_test:
+      - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KestrelNoQuorumMargin", chain="a"}', value: 1}
+          - {labels: '{alertname="KestrelChainHalted", chain="b"}', value: 1}
+
   - name: a transfer waits, a backup falls behind, and a validator votes twice
     interval: 1m
     input_series:

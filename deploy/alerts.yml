@@ -45,8 +45,9 @@ groups:
         annotations: {summary: "The validator is connected to too few others for a quorum. `kestrel validator list --ask` shows who is up."}
 
       - alert: KestrelNoQuorumMargin
-        # The best view counts, since one node may be cut off. A halted chain has its own alert.
-        expr: max by (job, chain) (kestrel_quorum_margin * on (job, instance) group_left (chain) node:chain) == 0
+        # The best view counts, since one node may be cut off. A chain can run below 0, on validators that
+        # cannot be called. A halted one has its own alert.
+        expr: max by (job, chain) (kestrel_quorum_margin * on (job, instance) group_left (chain) node:chain) <= 0 unless on (job, chain) chain:halted
         for: 2m
         labels: {severity: page}
         annotations: {summary: "One more failure halts the chain. `kestrel validator list` shows who is not signing."}
