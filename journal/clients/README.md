@@ -19,6 +19,7 @@
 - [Paying once with references, deadlines, splits and cancels](paying-with-bundles.md). The machine that pays knows a bundle by its first nonce, and needed only two new steps.
 - [Streams of payments](payment-streams.md). The API streams one event for every final block, and ends the stream where the node lacks a block.
 - [A saved payment goes on to the chain that continues its own](payments-across-a-refounding.md). A payment at or below the old chain's last kept block stands.
+- [A payroll's reference is sent as written, or nobody is paid](payroll-texts.md). Checksums guard a payroll's addresses, and a total its amounts.
 - [A payroll states its total](payroll-totals.md). A payroll and a genesis file are checked against a sum that their author states, and their addresses need checksums.
 - [A payroll is the one way to pay](payroll.md). `kestrel send` pays a list of rows, and a single payment is a list of one.
 - [Nothing is final without a poll from the last minute](poll-rule.md). A client gives a block, a receipt or an account at a named height only if it has verified a poll of that chain within the last minute.
@@ -26,6 +27,7 @@
 - [The ledger's side of protocol 3](protocol-3-ledger.md). The ledger can read, judge, execute and prove the bodies of protocol 3, and agrees with an independent model on 12,000 random blocks and 154,780 bodies near them.
 - [Protocol 3: references, deadlines, shared accounts and receipts](protocol-3.md). Protocol 3 puts all that a bank lacks into records of 144 bytes, so a block is still a header and a list of those, and today's clients keep working.
 - [A spare request beside one that hangs](spare-requests.md). After 1.5 s without a reply, a client sends the request again beside the first, with one such spare at a time for each URL.
+- [Statements that follow each other](successive-statements.md). Successive statements must cover the chain with no gap and no overlap.
 - [Protocol 3 in TypeScript and Python](three-clients.md). Both clients pay with a copy of the Rust library's machine and make its checks, and all three replay one set of transcripts and vectors.
 - [Paying in bulk from TypeScript](typescript-in-bulk.md). The client follows only a sender's lowest open nonce, and each block settles all that it holds, so 10,000 payments are signed, final and verified in 11 to 12 s.
 - [TypeScript pays with the same state machine, and replays the same transcripts](typescript-paying-machine.md). The TypeScript client now pays with a port of the Rust library's machine, and `npm test` replays the 32 transcripts that both share.

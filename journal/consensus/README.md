@@ -14,6 +14,7 @@
 - [More than 65,535 transfers a second](early-blocks.md). On a chain whose limit is 65,535, a block that is full is proposed as soon as it is sealed, from 0.5 s after its parent.
 - [Epochs, and following the tip](epochs.md). Consensus watches one input, the node's tip, which is the newest final block that it has verified.
 - [The next leader is fed earlier, and does not begin earlier](feeding-the-next-leader.md). Behind a backlog a leader is sent one half of the senders a view before its turn, and the leader before it takes that half last.
+- [Four gaps that we could not close](four-gaps-without-a-fix.md). Snapshots with memory, a pause that no clock shows, a violation that no disk records, and chains that once abandoned blocks all stay known issues.
 - [A leader's turn behind a backlog](leaders-turn.md). The mempool notes a final block in parts, so a leader goes on choosing meanwhile.
 - [What a leader sends, and is sent, on a thin link](leaders-window.md). A leader's window begins at twice the others' blocks.
 - [Leases last 4 s in any set](leases-of-one-length.md). A validator renews its leases in rotation, as many each second as tenure needs, and counts on each for 4 s.
@@ -36,6 +37,7 @@
 - [Timestamps, and a review that always ends](timestamps.md). A validator's clock may delay its first vote on a block, but nothing after that.
 - [Our own runtime for the engine, and votes in one mirrored log](vote-log.md). The node implements commonware's runtime traits itself.
 - [Every vote says where its time went](vote-stages.md). From its first sight until the vote, a proposal is in exactly one stage at a time, such as waiting for pieces or hashing.
+- [What a disk vouches for](what-a-disk-vouches-for.md). A disk vouches for its key in a validator set only if its node was there when that set began, or has voted in it since.
 - [Votes widen by steps](widening-votes.md). A vote that gets no certificate goes to 3, 10, 30, 90 and so on, after 0, 0.5, 1.25, 2.75 and 5.75 s.
 
 ## Replaced

@@ -4,6 +4,7 @@
 
 ## Entries
 
+- [Backups and restores read the archives, and a poll confirms a backup](backups-beside-archives.md). `db backup` and `db restore` take from the node's archives what their own source lacks, and believe a block only by a header or a certificate.
 - [Backups of a running node](backups.md). A backup is a second process that copies sealed pieces and final blocks, and a restore rolls those into a new store and compares the root.
 - [A build names its source, and one command makes a package](builds-and-packages.md). Only the command's crate knows the commit and the features, and `cargo xtask deb` wraps it for Debian.
 - [Every change and fix from 0.1.0 to `07caa5fc`](changes-until-07caa5fc.md). The long form of the changelog, with the steps that only users of the unreleased builds before `385e602` needed.

@@ -21,16 +21,19 @@
 - [On a full disk, `history_blocks` no longer freed room](bug-full-disk-kept-old-blocks.md). The fix for missed blocks moved the deletion of old blocks behind the store's first write, which ends a start on a full disk.
 - [A full disk could prove no old block, and so deleted none](bug-full-disk-proved-no-old-block.md). True headers that find no room now stay in memory until there is some, so a node compares its old blocks with the archives and deletes them.
 - [In a halt, the newest blocks never reached the archives](bug-halt-left-blocks-unarchived.md). Up to 48 final blocks stayed out of the archives for as long as the chain stood still.
+- [Headers were not read from the archives](bug-headers-were-not-read-from-archives.md). If every node lost a file of headers, blocks that two archives had were refused, and no node was ready.
 - [A hidden final block made old answers pass for current ones](bug-hidden-finality.md). A validator vouches for its tip only if no block above it can be final on its own vote, whether this process cast that vote or an earlier one.
 - [A stranger served history without its certificates](bug-history-without-certificates.md). A peer could pass on the true old blocks and leave out their certificates.
 - [A hole in a new archive passed for its usual lag](bug-hole-passed-for-lag.md). The runbook's sign that a new archive is full showed although a block was only in the old one.
 - [An incomplete node could not free its full disk](bug-incomplete-node-on-a-full-disk.md). `history_blocks` freed nothing on such a node, so it exited at each start.
 - [After a power cut, the index of transfers came back late](bug-index-after-a-power-cut.md). The files of the index were never synced, so a power cut could take many of them, and making them again took longer than the 5 s that are promised.
+- [An earlier chain's index hid final transfers](bug-index-of-another-chain-believed.md). A node gave 404 for a final transfer, and `searched` covered its block.
 - [On busy cores, a restarted node was slow to find its transfers again](bug-index-on-busy-cores.md). After a start, the first 128 blocks that the index lacks are indexed at the priority of answers.
 - [A height whose state was kept was called `gone`](bug-kept-height-called-gone.md). Its proof needs a certificate, which went with the block when `history_blocks` was below `retain_blocks`.
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
 - [The log showed a secret that S3 had quoted](bug-log-quoted-an-s3-secret.md). With the two halves of the credentials swapped, the log had most of the secret.
+- [A statement waited for ever for blocks that were declared lost](bug-lost-blocks-held-up-statements.md). A ready index never gave the default statement of an older account with under 50 payments since the lost blocks.
 - [A lost folder took the mark of a safety violation with it](bug-lost-folder-took-the-mark.md). A node that set aside a `data/` or `data/chain` that it could not list started again, although it had stopped over a violation.
 - [A missing folder of blocks cleared the mark of a safety violation](bug-missing-folder-took-the-mark.md). A node that had stopped over a violation started again if `data/chain` was gone or empty, as when its disk is not mounted.
 - [A node from a checkpoint said that there were no earlier handovers](bug-no-earlier-handovers.md). It answered with an empty list, so a client with an older checkpoint could verify none of its answers and called it a liar.

@@ -5,19 +5,26 @@
 ## Entries
 
 - [A refounding confirmed a payment of an abandoned block](bug-abandoned-payment-confirmed.md). A saved outcome was believed if its height was kept, although the kept block was another.
+- [A device's P-256 key gave an address that nobody holds](bug-address-that-nobody-holds.md). `kestrel address --signer` printed it with a sound checksum.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
+- [A power cut kept the anchor and lost the rows](bug-anchor-synced-before-its-rows.md). A daily statement's file was empty after a power cut, and no later run gave its rows.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
 - [A balancer that takes turns kept an old block from being verified](bug-balancer-in-step-with-a-client.md). Behind a round-robin nginx with one cut-off node, no block of a retired set was ever verified, so `send` never ended and its key stayed locked.
 - [A client stayed on a cut-off node behind a balancer](bug-balancer-pinned-a-client.md). An exchange stopped crediting deposits in silence, because its retries kept one connection busy for ever.
 - [`verify_block` believed a set that it knew to be retired](bug-bare-checks-believed-retired-sets.md). The public checks of both clients refuse whatever the newest known set has not signed.
+- [An anchor moved past rows that were never printed](bug-bookmark-passed-unprinted-rows.md). After a refounding, the daily statement gave 50 of 120 new rows, and never the rest.
 - [Books that fell a trusting period behind could not catch up safely](bug-books-a-trusting-period-behind.md). No new checkpoint helped a `watch` whose next block was of an expired set.
+- [On a new chain, one cancel ended the key's other payments](bug-cancel-ended-other-carried-payments.md). Each payment that is made anew after a refounding tries the key's nonces from the first on, and so met every cancel.
 - [A cancel printed a payroll's results under the wrong lines](bug-cancel-numbered-a-payrolls-rows.md). The key's folder now saves a payroll's lines, and `cancel` prints those, or an empty cell where it does not know.
 - [A cancel that a refounding had voided was still vouched for](bug-cancel-that-a-refounding-voided.md). On a new chain that lacks a cancel's block, `kestrel cancel` now cancels again, and until then `send` says that the payment is open.
 - [`cancel NAME` succeeded for an older payment, and the open one was paid](bug-cancel-took-an-older-payment-of-the-name.md). A cancel now refuses a name that several payments have, with exit code 2, and lists a file for each.
 - [Cancelling a stuck payroll got most of its rows paid](bug-cancel-woke-a-stuck-payroll.md). The first cancel closed the gap before the parked rows, and those then beat the later cancels.
+- [A carried bundle blocked its key on a chain without bundles](bug-carried-bundle-blocked-its-key.md). A payment with a reference was made anew on a chain of protocol 2, and saved as open although no node takes it.
+- [Carrying a payment over was retried for ever once the first blocks were dropped](bug-carrying-over-needed-dropped-blocks.md). It now exits with 4, and says to ask a node that keeps the history.
 - [Chromium kept a `gone` for ever](bug-chromium-kept-a-gone.md). One 410 from a pruned node answered every later request for that block, from the cache.
 - [Amounts with one meaning were refused](bug-clear-amounts-were-refused.md). Payrolls and genesis files refused `750.0`, `1 507` and `7.50E+02`.
 - [Clients shared one part of the limits behind nginx](bug-clients-shared-a-part-behind-nginx.md). Addresses that differ only in the first byte counted as one, as did all of IPv6.
+- [Two commands waited for the end of a pipe that stayed open](bug-commands-waited-for-a-pipes-end.md). A signer that started an agent hung its payment, and with the folder's lock all others of that key.
 - [A copy paid a payroll whose cancel had succeeded](bug-copy-paid-a-cancelled-payroll.md). A copy of the payroll's file signed its next successors before it had seen the cancel.
 - [A copy paid after a refounding had voided its cancel](bug-copy-paid-after-a-voided-cancel.md). A payment is now made anew on a new chain only with `--carry-over`.
 - [A corrected payroll said that nothing was sent](bug-corrected-payroll-said-nothing-was-sent.md). `kestrel send` now says how many of a file's payments are paid when it refuses other rows, and no row can hide in the header of a CSV file.
@@ -28,6 +35,7 @@
 - [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
 - [An empty list of handovers kept a client on the wrong connection](bug-empty-handovers-kept-a-connection.md). Behind a balancer of connections, all 32 tries for the handovers could go to one node that was cut off.
 - [Requests whose time ended together each opened a connection](bug-ended-requests-opened-connections.md). On starved cores, one TypeScript client passed the shipped limit of 32 connections.
+- [An endless timeout made the Rust client panic](bug-endless-timeout-panicked.md). `with_retry_timeout(Duration::MAX)` panicked at the first call.
 - [The guide for an exchange stopped working after two weeks](bug-expired-exchange-guide.md). Once a chain's genesis had expired, every command of the guide failed, and a payment that was unsettled across a change of the set blocked its key.
 - [An expired genesis was believed at height 0](bug-expired-genesis-at-height-0.md). The TypeScript client now checks the age of its trust for every answer about an account.
 - [The TypeScript client did not report a node that hung, or a liar behind it](bug-faults-that-went-untold.md). When a later node answered first, `onFault` heard nothing of the others.
@@ -40,6 +48,8 @@
 - [One reply froze the TypeScript client](bug-frozen-client.md). A false path of 1.5 MB held the client's thread for 9 to 12 s.
 - [A node that said it was full held a payroll to a row a block](bug-full-node-throttled-a-payroll.md). One node's `mempool_full` shrank the window for all.
 - [A gap in one node's history blocked a key](bug-gap-blocked-a-key.md). If one of its nodes lacked some old blocks for good, every later `kestrel send` of a key could fail.
+- [The exchange's program called sound credits void after a refounding](bug-guide-never-got-past-a-refounding.md). Books that were begun on a first chain never got onto the next one, even if they ended at the very block that its genesis names.
+- [A cancel missed rows after a signer had failed](bug-half-a-wave-was-cancelled.md). A payroll's file held only a part of a wave of successors, so its cancel took too few nonces, and a copy paid the other rows.
 - [A halt on a set's last block hid all payments](bug-halt-at-a-handover.md). `transfer --home` and `balance --stale` failed while the next set had signed no block.
 - [A client left its only healthy node unasked for 70 s](bug-healthy-node-left-unasked.md). A node that had once timed out stayed behind the others for 80 s, even when those were down.
 - [The hint of `receipt --renew` emptied the receipt](bug-hint-emptied-a-receipt.md). On a terminal, `kestrel receipt` now suggests a file name that does not exist.
@@ -52,6 +62,7 @@
 - [Behind a balancer, a change of the set made honest nodes look like liars](bug-lagging-node-behind-a-balancer.md). The answer came from one node, and an empty list of handovers from another that was cut off.
 - [One large block stopped `kestrel watch` on a slow link](bug-large-block-on-a-slow-link.md). Every attempt to download a block had 10 s, and began from nothing.
 - [A shared account's steps succeeded next month, and paid nothing](bug-last-months-file-passed-for-this-months.md). `send --out` now exits with 4 if its file is already there and the nonce in it is used.
+- [The newest rows were called all of their block](bug-last-rows-called-a-whole-block.md). `statement --last 50` said that none was missing in blocks that had 70.
 - [Two limits on queries went to whoever came first](bug-limits-on-queries-by-arrival.md). One address could take all 256 fetches for batches, or all room for unstored paths.
 - [An incomplete node fetched a list anew at each try](bug-list-fetched-at-each-try.md). Below its newest height, no try got further than the last.
 - [A list of balances kept a part that retired keys had signed](bug-list-kept-a-forged-part.md). All three clients now read a list again if they learn of a new validator set while they read it.
@@ -66,6 +77,7 @@
 - [Retired keys could have a payment made twice](bug-made-up-rival.md). A retired set could show a block in which a transfer that nobody had signed took a payment's nonce.
 - [Many calls at once timed out behind the shipped nginx](bug-many-calls-through-nginx.md). The TypeScript client opened hundreds of connections where the proxy allows 16 requests.
 - [Reads for many coming heights crowded out a payment](bug-many-heights-crowded-a-payment.md). Through nginx, 250 calls that each waited for another height made a `send` beside them time out.
+- [A month ended at another block at each new tip](bug-month-ended-at-many-blocks.md). With two clocks 40 s fast, up to 32 payments were in neither month's statement, or in both.
 - [One new address could stop all of an exchange's credits](bug-new-address-stopped-all-credits.md). The guide's program now goes on if a new address's earlier deposits are in dropped blocks, and keeps watching an address that leaves its file.
 - [On NFS, a retry paid a name again](bug-nfs-remembered-that-a-name-was-free.md). The payer opens a file's folder before each lookup in it, which makes NFS forget what it has cached.
 - [The TypeScript client signed the nonce "10" as 16](bug-nonce-of-another-type.md). It checked the type of an amount, and not that of a nonce.
@@ -73,6 +85,7 @@
 - [With a wrong clock, the command asked only the node that was down](bug-old-answer-kept-a-client-on-a-dead-node.md). A true answer that looked old got its node a liar's penalty of 60 s.
 - [Both clients fell back on an old answer of a retired set](bug-old-answer-of-a-retired-set.md). If no node had a recent answer, `account` returned the newest old one, and did not check again whether its signers had retired.
 - [The command called a balance of any age verified](bug-old-balance.md). A node with no keys could repeat an old answer, and `kestrel balance` printed it as verified.
+- [`kestrel transfer` called an old final payment not final](bug-old-final-transfer-called-not-final.md). It exited with 1 for a payment that was older than the node's index, and had been sent again.
 - [One dropped block left every paid row of a payroll open](bug-one-dropped-block-left-all-rows-open.md). When the first row's block was gone, the command and `send_all` gave up all rows with used nonces.
 - [One node's refusal ended `transfer` and a list of accounts](bug-one-no-behind-a-balancer.md). Only requests for blocks were repeated in case another node is behind the URL.
 - [In TypeScript, one old payment left later paid ones open](bug-one-old-payment-left-the-rest-open.md). `sendAll` gave the first error to every payment whose nonce was used, without looking for any.
@@ -89,14 +102,20 @@
 - [One old answer left a payment that nobody could settle](bug-payment-on-an-old-nonce.md). A payment could be signed on an answer of any age, if no other node had a newer one just then.
 - [An open payment could not be settled once its set had expired](bug-payment-outlived-its-set.md). Both clients now prove a payment's block by the headers from the newest set, so a payment of any age is settled from today's checkpoint.
 - [A payment that waited longer than the history could not be proven](bug-payment-that-outwaited-the-history.md). Both clients gave up at the first block that was gone, although a later block held the payment.
+- [Both programs for an exchange booked payments to oneself wrongly](bug-payments-to-oneself-in-the-books.md). One credited a cancel as a deposit of 1.
+- [A payroll's references lost quotation marks, and its splits were merged](bug-payroll-changed-its-texts.md). `"Blue" lot "7"` was sent as `Blue" lot "7`.
+- [A payroll that was cut within a quoted reference was paid](bug-payroll-cut-within-quotation-marks.md). `CUST-4711` was sent as `CUST-47`.
+- [Six kinds of payroll were paid without their references](bug-payroll-paid-without-its-references.md). The command succeeded with no warning.
 - [A payment that was proven paid became "may or may not be paid"](bug-proven-payment-forgotten.md). Only `send --once` wrote the outcome beside its file.
 - [Through nginx, all 32 tries reached the same pruned node](bug-proxy-hid-a-closed-connection.md). A node closes the connection after `gone`, but that holds for one hop.
+- [The Python client showed a password that had `€`](bug-python-showed-a-password.md). With a login in a node's URL, a password outside Latin-1 went into an error's text, and one with `ä` was refused by the proxy.
 - [A lone quotation mark dropped a row of a table](bug-quotation-mark-dropped-a-row.md). The CSV reader trimmed away the line end by which a swallowed row is recognised.
 - [Stray quotation marks swallowed a row with a mistyped address](bug-quotation-marks-hid-a-mistyped-row.md). A row of several lines is refused if two of its lines look like rows, whether or not their addresses parse.
 - [An older copy of a file of `385e602` paid a second time](bug-random-successor-paid-twice.md). A `--once` file that an earlier release began is no longer signed anew once an equal payment has used its nonce or a later one.
 - [Reads held up the same address's batches](bug-reads-held-up-batches.md). Beside 100 readers of long lists, a payroll was never sent.
 - [The TypeScript client took a receipt from a set that it knew to be retired](bug-receipt-from-a-retired-set.md). Once `send` asked several nodes at a time, an answer could arrive after the client had learnt that its signers had retired.
 - [A refounding paid a file that had rightly been refused](bug-refounding-paid-a-doubted-file.md). A file of `385e602` that had lost its nonce to an equal payment was refused on its own chain, and made anew on the next.
+- [A refused page stayed in a statement](bug-refused-page-stayed-in-a-statement.md). If a liar's URL was listed twice, `kestrel statement` printed each deposit twice, as proven.
 - [A payment that had been refused was paid by the key's next command](bug-refused-successor-was-saved-as-open.md). A successor was saved as open although it was never allowed to be sent.
 - [A replayed answer had a funded payment refused](bug-replayed-balance-refused-a-payment.md). Both clients refused a payment for lack of funds on one node's answer, which could be 30 s old.
 - [A reply that stopped in the middle froze the TypeScript client](bug-reply-that-stalls.md). The client's timeout did not reach the body of a reply.
@@ -104,6 +123,7 @@
 - [`--resume` gave the receipt of an equal payment](bug-resume-of-an-equal-payment.md). An error about a payment of `--once` advised `kestrel send --resume ID`, which could call it paid although only an equal payment was.
 - [The manual's loop retried errors that no retry can mend](bug-retry-loop-never-ended.md). A wrong total or a wrong PIN exited with 1, "run it again".
 - [A payment stayed in doubt although the block that used its nonce was kept](bug-rival-beyond-the-newest-blocks.md). Past a dropped block, the clients read only the newest 256.
+- [A month that was still running was called complete](bug-running-month-called-whole.md). A job whose clock was 3 s fast left three payments in neither month's statement.
 - [A saved payroll was sent without the funds for all rows](bug-saved-payroll-sent-without-funds.md). Funds were checked only when rows were signed.
 - [`send` believed retired keys although its own files held their successors](bug-saved-set-was-ignored.md). A command that started from genesis took the founders' word that a payment was final, though the payment had been saved with a later set.
 - [The search for one address held up all of an exchange's credits](bug-search-held-up-all-credits.md). The guide's program credited nobody while it read backwards for a new address, and began that anew after each kill.
@@ -116,17 +136,20 @@
 - [The TypeScript client gave up a receipt on one node's word](bug-stale-nonce-on-one-nodes-word.md). For a transfer that the caller had numbered, `send` failed with `stale_nonce` if its first node could not find it.
 - [A proxy that had stalled got a burst of dead connections](bug-stalled-proxy-got-a-burst-of-dead-connections.md). In TypeScript, a request that is given up now keeps its place until a later one is answered.
 - [A stalled upload stopped everyone behind the same proxy](bug-stalled-upload-held-the-turn.md). A body took its address's turn before its first byte had come, and kept it for 10 s.
+- [Statements that ran at once lost each other's anchors](bug-statements-at-once-lost-anchors.md). Of 276 credits, 30 never came and over 200 came again.
 - [A client that read steadily was cut off](bug-steady-reader-was-cut-off.md). The node took a socket that was not writable for a client that read nothing.
 - [A node that was stuck in the past kept a receipt back](bug-stuck-node-kept-a-receipt-back.md). The TypeScript client's `send` never got its receipt if one node gave only old answers and the honest one was slow.
 - [A balancer that takes turns gave every submission to a node that was cut off](bug-submissions-in-step-with-a-balancer.md). Behind nginx with one good node and two cut-off ones, `send` never paid.
 - [Two clients at one address flooded the proxy with refused requests](bug-two-clients-at-one-address.md). Each TypeScript client sent 12 requests at a time, where the shipped nginx allows an address 16.
 - [Two clients fell into step at a balancer, and one always drew the cut-off node](bug-two-clients-fell-into-step.md). `proxies.test.ts` failed now and then, since `send` drew the cut-off node for 30 s on end.
+- [The exchange's program credited Mary Smith and John Smith to "Smith"](bug-two-smiths-shared-their-credit.md). Deposits of 500, 70 and 1 gave `{"Smith": 571}`.
 - [A payment that could not be printed was paid by the next command](bug-unprinted-payment.md). If `kestrel send` could not write to standard output, it failed without a word of its payment, and the key's next `send` paid it.
 - [A huge body that no route read still got a broken pipe](bug-unread-body-broke-the-pipe.md). With a wrong content type or an unknown path, the sender of a huge body could not read its refusal.
 - [An outcome that could not be written was forgotten](bug-unsaved-outcome.md). `send --once` ignored a failure to write the outcome into its file.
 - [Reads that wait for a height held up payments](bug-waiting-reads-held-up-payments.md). At a proxy, the TypeScript client's requests now take turns by their route and the height that they wait for.
 - [No client learnt a change of the set from a block](bug-watch-believed-the-set-whose-last-block-it-gave.md). All three clients now take a handover from any block or account proof that they verify.
 - [A Rust client believed keys that its own watch had seen retire](bug-watch-kept-its-sets.md). A `Watch` learnt new validator sets, and the client that made it did not.
+- [Three ways led past the check for a lost folder](bug-ways-past-the-check-for-a-lost-folder.md). With a key's folder of payments missing, a name was still paid again in two ways, and called "never paid" in a third.
 - [A withdrawal to an address of small order was retried for ever](bug-withdrawal-that-loops.md). The guide's loop could not tell a hopeless withdrawal from one that may yet be paid.
 - [With a wrong clock and hung nodes, a payment was never sent](bug-wrong-clock-kept-a-payment-unsent.md). The TypeScript client's `send` spent all of its time in search of a newer account.
 - [Behind a balancer of connections, clients kept the wrong one](bug-wrong-connection-given-up.md). A 404 never ended a connection, and a 410 also ended the next one, which was good.

@@ -4,6 +4,7 @@
 
 ## Entries
 
+- [A process that never had tenure made others current](bug-attested-without-tenure.md). Three primaries were each cut off 2 s after a restart, and replaced.
 - [A backup of hard links passed for the data itself](bug-backup-of-hard-links.md). `cp -al` keeps the very files whose birth times show a copy.
 - [A kernel that began to show birth times made every disk count as lost](bug-birth-times-that-appear.md). After a clean restart on such a kernel, four of four disks passed for copies, and the chain was still halted after 60 s.
 - [A crash at the first block made every validator count as blank](bug-blank-after-a-crash-at-the-first-block.md). No disk was lost, and the chain halted for good.
@@ -16,6 +17,7 @@
 - [A key that was copied into a new home passed for a newcomer](bug-copied-key-passed-for-a-newcomer.md). The mark of a newcomer vouched for whichever key the home had at its first start.
 - [A running validator's copy, put back in place, forked the chain](bug-copy-of-a-running-node.md). A backup of a running node had the same stamp as its data, so copying it back changed nothing that a start looks at.
 - [A crashed leader was waited for, since it had signed the last certificate](bug-crashed-leader-signed-the-last-certificate.md). When a third crashed, the next view's leader cost 1.5 s although its connection had closed.
+- [A deposed home forgot that with its data](bug-deposed-home-forgot-with-its-data.md). The old primary of a failover ran on as a standby without the flag, as the runbook allows.
 - [One validator's disk vouched for another's votes](bug-disk-of-another-key.md). Nothing in `data/` said whose votes it had, so a retired validator's home passed for a good disk of any key.
 - [A home of an earlier release vouched for any key](bug-earlier-home-took-any-key.md). Such data names no key, and was believed at its first start.
 - [An earlier release's home without its votes vouched for any key](bug-earlier-home-without-a-log.md). Its signatures tell whose it is, and with none it was believed.
@@ -24,6 +26,7 @@
 - [A failed `stat` hid that data was copied](bug-failed-stat-hid-a-copy.md). An error counted as "no stamp", and the same start then replaced the evidence.
 - [A failed sync of the votes ended the node with a crash](bug-failed-sync-aborts.md). An error of the disk under `data/consensus` gave a panic, a backtrace and signal 6.
 - [A failover could not end a halt in which another validator had restarted](bug-failover-cannot-end-a-halt.md). A restarted validator waited for the attestation of a promoted standby that nobody could call.
+- [A set that had shrunk forgot its failovers](bug-failover-forgotten-by-a-smaller-set.md). Two primaries that had been replaced came back after three of seven validators were removed, and made a second chain.
 - [Faithful copies on most validators halt the chain](bug-faithful-copies-halt-the-chain.md). Open.
 - [When two thirds restart together, the others lead for a minute](bug-few-lead-after-a-restart.md). If f of the f + 1 validators that did not restart are faulty, there may be no block for that minute.
 - [A standby that had once signed passed for a good disk](bug-former-primary-passed-for-a-good-disk.md). Its votes ended at the last failover, and it vouched for them as the key's newest.
@@ -34,6 +37,7 @@
 - [A liar that showed a final header and kept its block halted the chain](bug-header-without-its-block.md). When a node has verified a final header and its block has not come within a second, it gives the certificate to the engine, which fetches the block from its voters.
 - [An image passed for sound after one start under another path or key](bug-image-started-elsewhere.md). Every start takes a disk further, also one that cannot see the mark in memory.
 - [During a halt at an epoch's end, nobody was blocked for invalid pieces](bug-invalid-pieces-excused.md). From the first sight of an epoch's last block, every invalid piece was excused.
+- [A key that was added again deposed no old home](bug-key-that-returned-deposed-nobody.md). Two keys left the set, and came back on new machines.
 - [A killed start with a wrong key cost a sound disk](bug-killed-start-with-a-wrong-key.md). A key got its disk back only if the other had got as far as naming it.
 - [A lagging leader could stream transfers that no longer applied](bug-lagging-leader-streamed-stale-transfers.md). A leader that could not get one of the blocks above its head drafted as if that block did not exist.
 - [At an epoch's end, a leader could close the next epoch's stream](bug-leader-closed-the-wrong-stream.md). A leader sent its block's header in the wrong turn, so nobody could vote for it.
@@ -44,16 +48,20 @@
 - [Liars could add tens of thousands of views to a halt](bug-liars-add-views.md). In a model, 99 liars that took turns to wake the others made 58,144 views in a day.
 - [A liar could give tenure to two processes](bug-liars-gave-leases-to-both-twins.md). Tenure lasted on f + 1 leases and began with a quorum, so the two groups needed only one validator in common.
 - [One liar's junk filled every honest disk](bug-liars-junk-filled-the-disks.md). A validator synced each proposed block while it still waited to see whether the block had a parent.
+- [A liar's terms held up a promotion](bug-liars-terms-held-up-a-promotion.md). One liar of seven raised its own term 28 times a second.
 - [Loading the first state vouched for a founder](bug-loaded-state-vouched-for-a-founder.md). `init --accounts-file` and `db refound BACKUP` set the mark in memory, so founders that had lost their homes could begin a second history by repeating their setup.
 - [Views without finality used up files, disk and memory](bug-long-halt-exhausts-files.md). In a long halt, validators rest at every eighth view for up to five minutes, or longer after eight hours, until one of them connects or can vote again.
 - [A chain that had been halted for ten minutes did not start again](bug-long-halt-never-ends.md). A validator asks each peer for at most 16 old certificates a second, and does not pass them on.
 - [Lost votes were excused by a tip that was only in memory](bug-lost-votes-excused-by-a-tip-in-memory.md). A start overlooks the loss of a final view's votes only once the archive has synced the tip that shows that view to be final.
+- [Marks of a lost disk outlived their key](bug-marks-outlived-their-key.md). Three former standbys got new keys, replaced three of four validators, and were down for two seconds across the handover.
 - [An old block holds back the next epoch](bug-old-block-holds-back-the-next-epoch.md). A block that the archive cannot take holds back a leap, but not the next epoch of a validator that is running.
 - [Old data passed once its successor was deleted](bug-old-data-moved-back.md). Data that was moved back, or copied before its first start, had nothing to be compared with.
 - [A file of old blocks that could not be deleted ended every start](bug-old-file-that-cannot-be-deleted.md). With `history_blocks`, the failure to delete an old file was reported as the failure to write a new block.
+- [One lie kept a newcomer from ever voting](bug-one-lie-kept-a-newcomer-shut.md). A validator now asks the others again whenever claims from before its set would open its fence, and not only when too few others remember.
 - [A cut in one direction let two processes sign with one key](bug-one-way-cut-between-twins.md). A process kept tenure while bytes arrived, though its peers no longer heard it and had gone to its twin.
 - [Other folders in the home marked a sound disk as lost, or hung the start](bug-other-folders-in-the-home.md). Each start looked for a higher stamp in every entry of the home, and took any error for a copy.
 - [A snapshot that lacked one vote passed after a power cut](bug-power-cut-undid-the-note.md). A vote left before its note was synced.
+- [A private validator never met a wholly new set](bug-private-validator-never-met-a-new-set.md). On a private chain, one validator was down while the three others moved to new machines.
 - [A founder that restarted before the first block gave a second lease](bug-restarted-founder-forgot-its-lease.md). Every process that found a chain without a block took itself to owe no lease.
 - [A peer that restarted gave a second lease](bug-restarted-peer-forgot-its-lease.md). A validator forgot its leases at a restart, and at once helped another process with that key to tenure.
 - [A retired voter never opened its copies of final blocks](bug-retired-voters.md). The blocks that a validator voted for are kept with the archive, which every node opens, and no longer only with consensus.
@@ -69,6 +77,8 @@
 - [Marks that stood still, and an image that its own term deposed](bug-stale-marks-and-images.md). A mark that may have stood still puts the disk in doubt, even with `trust_disk`.
 - [On NFS, `chown` passed for a copy, and a copy for the original](bug-stamps-on-nfs.md). NFS may show neither birth times nor generations.
 - [Without birth times, `chown` passed for a copy, and a copy for the original](bug-stamps-without-birth-times.md). The time of an inode's last change stood in for its birth, and the stamp of each vote did nothing.
+- [A flag that was left on ended the chain](bug-standby-flag-marked-a-sound-disk.md). Three promoted standbys crashed, and were restarted with `--standby` still on their command lines.
+- [The standbys of newcomers passed for newcomers](bug-standbys-passed-for-newcomers.md). Three of four validators were replaced at one handover, and the link to their standbys' site failed just after it.
 - [One start before the disks were mounted ended the chain](bug-start-before-the-mount.md). A run that signed nothing made the true disks count as lost, for good.
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.

@@ -5,6 +5,7 @@
 ## Entries
 
 - [A stranger could have every validator forward its junk](bug-adopting-junk.md). A node adopts a peer's transfer only if it would apply after its sender's others, with all fees.
+- [A bundle above a lowered limit held its nonce for ever](bug-bundle-above-a-lowered-limit-held-its-nonce.md). A bundle that no block had room for any more stayed `pending`, and no cancel passed it at that node.
 - [Bug: backlogs that were only claimed held a leader's credit](bug-claimed-backlogs-held-the-credit.md). While a draft runs dry, a peer also gets credit for the part of the block that it has really supplied.
 - [Bug: a block that came early ended the turn before its own](bug-early-block-ended-the-turn-before.md). The pool ignores a valid block for a later round than the first whose proposal is still to come.
 - [Paying an empty account under protocol 1 needed the fee in hand](bug-empty-account-needed-the-fee.md). A valid payment was parked if its sender did not hold an account fee that it would not be charged, against P23.

@@ -9,10 +9,12 @@
 - [A proxy that moved went unnoticed](bug-a-moved-proxy-went-unnoticed.md). Every 15 s a node checks which process a new connection to a validator would reach, and replaces connections that lead to another.
 - [Nothing said that UDP was blocked](bug-blocked-udp-went-unsaid.md). Validators stayed on TCP, which all but stops where packets are lost, and their operators were not told.
 - [Clients of the API took the places that followers need for their polls](bug-clients-took-followers-places.md). How it showed.
+- [A node said that it admitted no follower, and served one](bug-closed-node-kept-its-last-list.md). A node that has closed itself now empties its list when `admitted` is deleted from its config.
 - [A validator behind NAT counted in the margin](bug-closed-state-port.md). Validators call each other's state ports in turn.
 - [A validator's datagrams had no rate](bug-datagrams-had-no-rate.md). An address may now send 5,000 datagrams a second, and one more for each 512 bytes that its connections read or write.
 - [One stranger could make a validator dial it until it crashed](bug-dialling-without-end.md). A node greets at most four learned addresses a second, in equal parts by who named them.
 - [The stream of events said nothing of the blocks that a node skipped](bug-events-silent-on-a-jump.md). After a jump, `/v1/events` went on at the new height with no sign.
+- [A stream of payments that gave way ended as if it were whole](bug-evicted-stream-looked-whole.md). `curl -f` exited with 0 at block 8 of the 26 that it had asked for.
 - [A primary with a fast clock shut its standby out of the mesh](bug-fast-clock-shut-out-a-standby.md). A node remembered 1,024 greetings of each key, and refused any older one.
 - [A follower behind a follower swallowed transfers](bug-follower-behind-a-follower.md). A node that cannot reach the leaders hands its outbox to its peers, one after another.
 - [Nobody was charged for forged handshakes](bug-forged-handshakes-were-free.md). All strangers together now get 2,048 handshakes a second at the mesh port, which is what each subnet had.
@@ -28,8 +30,10 @@
 - [Nobody fetched from a standby](bug-nobody-fetched-from-a-standby.md). If a standby had the last copy of the state or of the blocks, no validator ever got it.
 - [One validator's QUIC connections could pin 680 MB](bug-one-validator-pinned-quic-memory.md). The connections that one validator opens now have room for 25.5 MiB of unread bytes, where they had 272.
 - [Overload was blamed on the MTU](bug-overload-blamed-on-the-mtu.md). An overloaded peer passes for a path that drops large packets.
+- [A page of payments named a block whose rows it lacked](bug-page-named-a-block-that-it-cut.md). A job that saved the top of `searched` lost two of that block's three rows.
 - [A wrong clock cost a validator its passes for a minute](bug-pass-outlasted-a-wrong-clock.md). A pass is signed anew when the clock jumps, and one that does not fit the clock is looked at again.
 - [A validator whose port dropped calls was slow to get its links](bug-port-that-drops-calls.md). Its last link came after a median of 15.2 s, and at most 31.2 s.
+- [A posted stream ignored the addresses in its URL](bug-posted-stream-ignored-its-url.md). `POST /v1/payments?addresses=…` streamed everybody's payments.
 - [QUIC's window only shrank beside the fill](bug-quic-window-only-shrank.md). A cut for delay now ends with its burst, and one for loss wears off.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
 - [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.

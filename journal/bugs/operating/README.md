@@ -12,11 +12,14 @@
 - [A backup of an earlier build's home gave advice that could not help](bug-backup-before-the-upgrade.md). `db backup` on a home of `385e602` said to wait for `durable`, and not that the node must be upgraded first.
 - [A backup succeeded far below its node's height](bug-backup-ended-below-the-state.md). If the newest blocks were gone with their headers, `db backup` took the rest for all, and exited with 0.
 - [A passing error made a backup forget that it lacked the state](bug-backup-forgot-its-retry.md). If its node was wiped while it copied the state, `db backup --follow` raised no height for up to an hour, in silence.
+- [A backup hung in silence with its folder](bug-backup-hung-in-silence.md). If its folder stopped answering, `db backup --follow` neither ended nor warned.
 - [A backup went on in an empty mount point](bug-backup-into-an-empty-mount-point.md). When its disk was unmounted, `db backup --follow` made the folder again, and raised `height-N` over no state.
 - [A backup vouched for a block that its restore refused](bug-backup-kept-a-false-certificate.md). `db backup` said `every block` of a folder with a false certificate, and never mended it.
 - [A node ran inside its backup](bug-backup-named-by-a-link.md). If `BACKUP` or `SNAPSHOT` was a symbolic link, such as `latest`, the runbook's `cp` copied the link.
 - [A backup needed two files that hold none of its data](bug-backup-needed-its-small-files.md). Without its empty file `readers`, or with one bad byte in its `genesis.json`, a sound backup did not restore.
+- [The backup of a node with archives was never mended](bug-backup-of-a-bounded-node-was-never-mended.md). A block that rotted in a backup stayed rotten if the node had left it to its archives.
 - [A first backup succeeded although the node had lost all its blocks](bug-backup-of-a-node-without-blocks.md). With `data/chain` empty, as when its disk is not mounted, `db backup` to a new folder took the state of genesis, and exited with 0.
+- [A backup passed for complete without the newest blocks](bug-backup-passed-for-complete.md). If a node had lost its newest blocks together with the end of its state, a backup of it succeeded without them and said nothing.
 - [A backup counted its retries in blocks, so a halt stopped it for good](bug-backup-retried-by-blocks.md). `db backup --follow` could hold every block of a halted chain, and yet restore only an old height.
 - [A backup counted as a copy when it was gone, or of another chain](bug-backup-that-counted-as-a-copy.md). A folder in `backups` is now offered to peers only while it is there, and only below the first block that differs from the node's proven headers.
 - [A backup took blocks that it could not read for the end of the chain](bug-backup-took-unread-blocks-for-none.md). With one bad sector in the node's newest file of blocks, `db backup` copied nothing and exited with 0.
@@ -64,7 +67,11 @@
 - [`quorum_margin` could be wrong in three ways](bug-margin-could-be-wrong.md). It was slow to miss a closed port among 300, believed two liars on a follower, and could leave out a sound validator in a halt.
 - [The margin counted validators that could sign only timeouts](bug-margin-counted-timeouts.md). While no block was proposed, a validator passed for signing however many views went by.
 - [A validator rehearses its absence before it may stop](bug-margin-counts-a-liar.md). `safe-to-stop` now passes only once five blocks have become final without that validator, which withholds its `finalize` votes to show it.
+- [The margin's alert ended when the margin got worse](bug-margins-alert-ended-below-zero.md). `KestrelNoQuorumMargin` now fires at 0 and below, unless the chain has halted.
+- [Two slips in the settings put secrets into the log](bug-mistyped-settings-logged-their-secrets.md). An `upstream` without its brackets showed its password at each restart, and so did an S3 secret that stood under `credentials` in place of a file's name.
 - [A node with declared losses was never durable](bug-never-durable-with-lost-blocks.md). With `lost_blocks`, `kestrel wait --for durable` never passed, so "Replace a disk" could not end.
+- [No user could restore a home whose key was a mounted secret](bug-nobody-could-restore-beside-a-mounted-key.md). If root owned `node.key` and lent it to the node's group, `db restore` on a new disk refused both that user and root.
+- [Another chain's backup showed as fresh](bug-old-chains-backup-showed-as-fresh.md). After a refounding, the old chain's backup showed as under a second old, while the new chain had none.
 - [A whole state from long ago counted as a copy](bug-old-state-counted-as-a-copy.md). `validator remove` and `replace` counted every validator that said `complete`, at whatever height.
 - [`validator list --ask` called an old state complete](bug-old-state-listed-as-complete.md). If the node that it asks is out of touch, the command now compares each state with the highest that any validator reports, and says that no data should be deleted on its word.
 - [The operator's files in a node's folders were moved or deleted](bug-operators-files-taken.md). `db set-aside` and `db reset` took an operator's loose files along, so the recipes then deleted them.
@@ -78,7 +85,10 @@
 - [A removal counted on a validator that had leave to stop](bug-removal-counted-a-leaver.md). With one of seven down, one operator passed `safe-to-stop` and another `validator remove`, and the chain halted at the handover.
 - [The recipes that renamed `data/` could delete the live data](bug-renaming-data-deleted-it.md). With a mount point or a link in `data/`, "Replace a disk" and "Restore a backup" ended by deleting the files that the node used.
 - [A reset on a full disk, and a snapshot in the wrong folder](bug-reset-on-a-full-disk.md). `kestrel db reset` now writes no file unless the format changes, and no other `db` command makes `data/state`.
+- [No command could read the archives](bug-restore-could-not-read-archives.md). Nodes deleted blocks on the archives' word, but neither `db restore` nor `db backup` could get one back from there.
 - [A restore took unreadable handovers for none](bug-restore-dropped-the-handovers.md). If a backup's two files of handovers could not be read, `db restore` succeeded without them, and the chain never went on.
+- [A restore ignored `history_mb`](bug-restore-ignored-history-mb.md). `db restore` copied the whole history, so a node with archives could not be restored on its own disk.
+- [A restore that was killed near its end could not be run again](bug-restore-killed-at-its-end.md). Killed as it removed its marks, `db restore` left a home that neither the node nor another restore would take.
 - [A restored validator was called a follower](bug-restored-validator-called-follower.md). `kestrel status` now says `role follower` only if the node is ready, or validators have told it who is signing in the set that it knows.
 - [The runbook let a machine go that had the only copy of a handover](bug-retired-with-the-only-handover.md). The runbook now keeps a leaving machine until the new set has built on the old set's last block.
 - [A backup vouched for blocks that had rotted](bug-rot-in-old-backups.md). `db backup` said `every block` from the files' tables alone, and never mended a block below its oldest piece.

@@ -8,7 +8,7 @@
 - [A scenario waited for the fill of a node that was mended without it](bug-a-repair-that-fetched-nothing.md). `power-cut-and-rot` timed out because the lab took bytes of the fill as the only sign of a repair.
 - [A scenario audited a node that had not met its damage](bug-audit-before-the-damage-was-met.md). `power-cut-and-rot` failed now and then, because it counted on chance for each node to read one of its 16 damaged bytes before the closing audit.
 - [Checks that had been weakened](bug-checks-that-were-weakened.md). A review of the code listed twenty checks that were loosened between `385e602` and `441817a2`, and this is what became of those that hid something.
-- [An expected failure could fail too hard](bug-expected-failure-could-fail-too-hard.md). The test of lossy TCP now also counts a backlog that outlasts the lab's last minute as its known issue (KI30).
+- [An expected failure could fail too hard](bug-expected-failure-could-fail-too-hard.md). The scenario of lossy TCP now waits 25 blocks for its backlog, after the window that it measures.
 - [The checker called a proved answer early](bug-false-final-height.md). A verified certificate in a proof shows that its block was final when the proof arrived.
 - [The fuzzing in the test suite failed by chance](bug-fuzzing-failed-by-chance.md). `cargo xtask test` let libFuzzer search for 3 s a target, and so tried other inputs each time.
 - [The gate never ran the program that users run](bug-gate-never-ran-what-ships.md). `cargo xtask test` now runs the faults that need no liar on a release build with the default features, half of all faults over QUIC, and a third with both fees.
