@@ -29,7 +29,8 @@ It stops being awaited once the node has fetched or read it, or f + 2 other vali
 Two kinds of lack are no loss: blocks that the node has deleted right after a reading, and the newest 3,600 that it has missed and so never had.
 
 The note `data/chain/readings-v1` is signed with the node's key. It counts for nothing if it is damaged or another key's, or if the blocks are gone, restored or copied.
-A disk without a note that `d595354a` has run on has lost nothing by the upgrade, so what it lacks then is not awaited.
+On a disk without a note that `d595354a` has run on, a node with archives or with its fill off does not await the history that it lacks then.
+At first that held for every node, and for the state too, which [lost accounts](../bugs/recovery/bug-upgrade-vouched-for-a-lost-state.md).
 
 ## The options
 

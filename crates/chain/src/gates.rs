@@ -221,7 +221,10 @@ impl Chain {
     pub fn keep_evidence(&self, state: StateOrigin, fetches: bool) {
         let (shared, disk) = (&self.shared, self.shared.archive.disk());
         let found = note::Found { top: shared.height(), are_copied: shared.blank.was_marked };
-        let reliance = note::read(&*disk, &shared.key, found, state);
+        let mut reliance = note::read(&*disk, &shared.key, found, state);
+        if fetches && shared.offsite.remotes().is_empty() {
+            reliance = reliance.inheriting_nothing(found.top);
+        }
         *shared.copies.evidence.lock() =
             Some(Evidence { reliance, fetches, has_state: false, asked: None });
         *shared.copies.note.lock() = Some(note::Writer::new(disk));

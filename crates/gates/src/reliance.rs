@@ -22,7 +22,8 @@ const MISSED: u64 = 3600;
 pub enum Seen {
     /// The disk is new or a copy, and may replace one that had everything.
     Nothing,
-    /// It has run on this disk with a build that noted nothing. What it lacks is no new loss.
+    /// It has run on this disk with a build that noted nothing. The history that it lacks is no new loss.
+    /// The state may be, since it has a disk of its own.
     Inherited,
     /// It has noticed each lack up to this height.
     To(u64),
@@ -80,6 +81,14 @@ impl Reliance {
         }
     }
 
+    /// For a node that leaves no block to others, so that even after an upgrade each lack up to `top` is a loss.
+    pub fn inheriting_nothing(mut self, top: u64) -> Self {
+        if self.seen == Seen::Inherited {
+            self.seen = Seen::To(top);
+        }
+        self
+    }
+
     /// Goes on after a start that has found blocks up to `top`.
     pub fn resumed(mut self, top: u64, state: StateOrigin) -> Self {
         if let Seen::To(height) = &mut self.seen {
@@ -100,7 +109,7 @@ impl Reliance {
         let absent = own.absent();
         let no_loss = match self.seen {
             Seen::Nothing => Parts::default(),
-            Seen::Inherited => absent.clone(),
+            Seen::Inherited => Parts { state: false, ..absent.clone() },
             Seen::To(seen) => {
                 let last_seen = seen.max(own.top.saturating_sub(MISSED));
                 let missed = Set::from([last_seen.saturating_add(1)..=u64::MAX]);
@@ -164,5 +173,39 @@ impl Reliance {
     pub fn at_stake(&self, own: &Own) -> Parts {
         let elsewhere = self.settled.clone().without(&own.doubted);
         own.held.or(&own.lacks().without(&elsewhere))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without the state, and without the first 10 of 20 blocks.
+    fn incomplete() -> Own {
+        let all = Set::from([1..=20]);
+        let kept = Parts { state: true, blocks: all.clone(), headers: all.clone() };
+        let held = Parts { state: false, blocks: Set::from([11..=20]), headers: all };
+        Own { top: 20, kept, held, ..Own::default() }
+    }
+
+    #[test]
+    fn an_upgrade_vouches_for_no_state_that_the_node_lacks() {
+        let (own, now) = (incomplete(), Instant::now());
+        // An empty state is kept from the second start on.
+        for origin in [StateOrigin::Empty, StateOrigin::Copied, StateOrigin::Kept] {
+            let mut reliance = Reliance::inherited(now).resumed(own.top, origin);
+            reliance.observe(&own, now);
+            let unread = reliance.unread(&own);
+            assert_eq!((unread.state, unread.blocks), (true, 0), "{origin:?}");
+        }
+    }
+
+    #[test]
+    fn an_upgrade_vouches_for_no_block_that_the_node_has_yet_to_fetch() {
+        let (own, now) = (incomplete(), Instant::now());
+        let mut reliance = Reliance::inherited(now).inheriting_nothing(own.top);
+        reliance.observe(&own, now);
+        assert_eq!(reliance.unread(&own).blocks, 10);
+        assert_eq!(reliance.at_stake(&own).blocks, own.kept.blocks);
     }
 }

@@ -19,6 +19,9 @@ use crate::{
 const FILE: SignedFile = SignedFile { name: "readings-v1", namespace: b"kestrel/readings/v1" };
 /// While nothing else changes, the note is written once in so many blocks.
 const SEEN_STEP: u64 = 64;
+/// These stand in the place of a height.
+const NOTHING: u64 = u64::MAX;
+const INHERITED: u64 = u64::MAX - 1;
 
 /// The blocks that a start has found.
 #[derive(Clone, Copy)]
@@ -55,10 +58,8 @@ impl Writer {
 
     /// Blocks on the disk, if there is news.
     pub(crate) fn write(&mut self, key: &NodeKey, mut reliance: Reliance) {
-        match &mut reliance.seen {
-            Seen::Nothing => {}
-            Seen::Inherited => return,
-            Seen::To(height) => *height -= *height % SEEN_STEP,
+        if let Seen::To(height) = &mut reliance.seen {
+            *height -= *height % SEEN_STEP;
         }
         if self.written.as_ref() != Some(&reliance) {
             match FILE.write(&*self.disk, key, &encode(&reliance)) {
@@ -75,7 +76,11 @@ impl Writer {
 
 fn encode(reliance: &Reliance) -> Bytes {
     let mut out = framing::Writer::default();
-    out.0.put_u64(if let Seen::To(height) = reliance.seen { height } else { u64::MAX });
+    out.0.put_u64(match reliance.seen {
+        Seen::Nothing => NOTHING,
+        Seen::Inherited => INHERITED,
+        Seen::To(height) => height,
+    });
     for since in [reliance.state_since, reliance.history_since] {
         out.0.put_u64(unix_ms().saturating_sub(since.elapsed().as_millis() as u64));
     }
@@ -91,7 +96,8 @@ fn encode(reliance: &Reliance) -> Bytes {
 fn decode(bytes: Bytes) -> Result<Reliance, Malformed> {
     let (mut reader, now) = (Reader::new(bytes), Instant::now());
     let seen = match reader.0.try_get_u64()? {
-        u64::MAX => Seen::Nothing,
+        NOTHING => Seen::Nothing,
+        INHERITED => Seen::Inherited,
         height => Seen::To(height),
     };
     let mut since = || {
@@ -122,6 +128,14 @@ mod tests {
 
     fn lacking(blocks: std::ops::RangeInclusive<u64>) -> Parts {
         Parts { blocks: Set::from([blocks]), ..Parts::default() }
+    }
+
+    #[test]
+    fn a_state_that_was_copied_in_with_an_upgrade_is_still_a_copy_after_a_restart() {
+        let (disk, key) = (Arc::new(MemoryDisk::new()), testing::node_key(0));
+        Writer::new(disk.clone()).write(&key, read(&*disk, &key, KEPT, StateOrigin::Copied));
+        let resumed = read(&*disk, &key, KEPT, StateOrigin::Kept);
+        assert_eq!((resumed.seen, resumed.copied.state), (Seen::Inherited, true));
     }
 
     #[test]
