@@ -2,6 +2,7 @@
 //!
 //! It is never saved, and nothing is deleted on its word. [`crate::archiving`] keeps it up to date.
 
+pub(crate) mod keeper;
 mod listing;
 pub(crate) mod pack;
 pub(crate) mod place;
@@ -17,20 +18,20 @@ use std::{
 };
 
 use kestrel_gates::{CLAIM_LASTS, Listed, ReadBack, copies::Set};
-use kestrel_ledger::MeshKey;
 use kestrel_net::Peer;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 pub(crate) use self::remote::{Found, Known, Remote, Trouble};
-use self::site::Site;
+use self::{keeper::Keeper, site::Site};
 use crate::params::LISTING_LASTS;
 
 #[derive(Default)]
 pub(crate) struct Offsite {
     pub(crate) setup: OnceLock<Setup>,
     /// The last word of each named keeper that keeps every block for good, and when it came.
-    pub(crate) keepers: Mutex<HashMap<Peer, (Instant, MeshKey, Set)>>,
+    pub(crate) keepers: Mutex<HashMap<Peer, (Instant, Keeper)>>,
+    pub(crate) keepers_sites: keeper::Sites,
     /// What two places have given back for a wipe.
     pub(crate) read_back: Mutex<Option<ReadBack>>,
     /// Signalled when a file has been deleted (true), or a round of that has ended.
@@ -48,17 +49,20 @@ pub(crate) struct Setup {
 }
 
 /// The heights that two independent places hold, if the `archives` and the `keepers` hold these.
-pub(crate) fn twice(archives: &[(&Remote, Set)], keepers: &[(MeshKey, Set)]) -> Set {
+pub(crate) fn twice(archives: &[(&Remote, Set)], keepers: &[Keeper]) -> Set {
     let knows = |one: &Remote, other: &Remote| one.known.lock().apart_from.contains(&other.mark);
     let mut found = Set::new();
     for (one, held) in archives.iter().filter(|it| it.0.is_marked()) {
         let others = archives.iter().filter(|it| knows(one, it.0) && knows(it.0, one));
-        let keepers = keepers.iter().filter(|it| !one.known.lock().beside.contains(&it.0));
-        let others = others.map(|it| &it.1).chain(keepers.map(|it| &it.1));
+        let site = one.known.lock().site.clone();
+        let keepers =
+            keepers.iter().filter(|it| site.as_ref().is_some_and(|own| !own.overlaps(&it.site)));
+        let others = others.map(|it| &it.1).chain(keepers.map(|it| &it.blocks));
         others.for_each(|other| found.extend(held & other));
     }
-    for (one, held) in keepers {
-        keepers.iter().filter(|it| it.0 != *one).for_each(|other| found.extend(held & &other.1));
+    for one in keepers {
+        let others = keepers.iter().filter(|it| it.key != one.key && !it.site.overlaps(&one.site));
+        others.for_each(|other| found.extend(&one.blocks & &other.blocks));
     }
     found
 }
@@ -73,15 +77,15 @@ impl Offsite {
     }
 
     /// The keepers whose word still counts.
-    pub(crate) fn keepers(&self) -> HashMap<Peer, (MeshKey, Set)> {
+    pub(crate) fn keepers(&self) -> HashMap<Peer, Keeper> {
         let keepers = self.keepers.lock();
         let recent = keepers.iter().filter(|(_, it)| it.0.elapsed() < CLAIM_LASTS);
-        recent.map(|(peer, it)| (peer.clone(), (it.1, it.2.clone()))).collect()
+        recent.map(|(peer, it)| (peer.clone(), it.1.clone())).collect()
     }
 
     /// What any archive or keeper is known to hold.
     pub(crate) fn held_by_any(&self) -> Set {
-        let kept = Set::from_iter(self.keepers().into_values().flat_map(|it| it.1));
+        let kept = Set::from_iter(self.keepers().into_values().flat_map(|it| it.blocks));
         &kept | &self.remotes().iter().flat_map(|it| it.held()).collect()
     }
 
@@ -127,13 +131,34 @@ impl Offsite {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::archive::set_of;
+    use kestrel_ledger::{ChainId, MeshKey};
+
+    use super::{place::Place, *};
+    use crate::archive::{Heights, set_of};
+
+    /// Each port of this machine counts as a server.
+    fn server(port: u16) -> Site {
+        Site::of_server(&[([127, 0, 0, 1], port).into()])
+    }
+
+    fn keeper(key: u8, port: u16, heights: Heights) -> Keeper {
+        Keeper { key: MeshKey([key; 32]), site: server(port), blocks: set_of(heights) }
+    }
 
     #[test]
     fn keepers_count_by_their_keys() {
-        let keeper = |key, heights| (MeshKey([key; 32]), set_of(heights));
-        assert!(twice(&[], &[keeper(1, 1..=9), keeper(1, 1..=9)]).is_empty());
-        assert_eq!(twice(&[], &[keeper(1, 1..=9), keeper(2, 5..=20)]), set_of(5..=9));
+        assert!(twice(&[], &[keeper(1, 1, 1..=9), keeper(1, 2, 1..=9)]).is_empty());
+        assert_eq!(twice(&[], &[keeper(1, 1, 1..=9), keeper(2, 2, 5..=20)]), set_of(5..=9));
+    }
+
+    #[test]
+    fn a_keeper_is_a_second_place_only_if_it_is_known_to_be_on_another_server() {
+        assert!(twice(&[], &[keeper(1, 1, 1..=9), keeper(2, 1, 1..=9)]).is_empty());
+        let remote = Remote::new(Place::folder("unused".into()).unwrap(), &ChainId([0; 32]));
+        let with = |port| twice(&[(&remote, set_of(1..=9))], &[keeper(1, port, 1..=9)]);
+        remote.known.lock().marked = Some(Instant::now());
+        assert!(with(2).is_empty());
+        remote.known.lock().site = Some(server(1));
+        assert_eq!((with(1), with(2)), (Set::new(), set_of(1..=9)));
     }
 }

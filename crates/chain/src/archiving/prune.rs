@@ -14,7 +14,6 @@ use kestrel_gates::{
     ReadBack,
     copies::{Set, without},
 };
-use kestrel_ledger::MeshKey;
 use kestrel_net::{Lane, Peer};
 use tokio::time::{Instant, sleep};
 
@@ -27,7 +26,7 @@ use crate::{
     demand,
     framing::decode_list,
     history::claim,
-    offsite::{Remote, pack, twice},
+    offsite::{Remote, keeper::Keeper, pack, twice},
     params::{ARCHIVE_ROUND, CALL_TIMEOUT, RETRY_PAUSE},
     shared::Shared,
     wire::{BLOCKS, MAX_BLOCKS, Span},
@@ -115,7 +114,7 @@ pub(super) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<
     let working = shared.offsite.remotes().iter().filter(|it| it.is_marked() && !it.is_failing());
     let (working, all) = (Vec::from_iter(working.map(|it| &**it)), set_of(heights.clone()));
     let (mut named, began) = (shared.offsite.keepers(), Instant::now());
-    named.retain(|_, (_, held)| held.overlaps(&heights));
+    named.retain(|_, it| it.blocks.overlaps(&heights));
     let archives = Vec::from_iter(working.iter().map(|it| (*it, all.clone())));
     if twice(&archives, &Vec::from_iter(named.values().cloned())).is_empty() {
         return None;
@@ -150,12 +149,8 @@ pub(super) async fn read_back(shared: &Arc<Shared>, heights: Heights) -> Option<
 }
 
 /// What a keeper gives of `heights`, and afterwards says is on its own disk for good. It may serve an archive's blocks too.
-async fn from_keeper(
-    shared: &Arc<Shared>,
-    peer: &Peer,
-    heights: Heights,
-) -> Option<(MeshKey, Set)> {
-    let (key, claimed) = claim::of_a_keeper(shared, peer).await?;
+async fn from_keeper(shared: &Arc<Shared>, peer: &Peer, heights: Heights) -> Option<Keeper> {
+    let Keeper { key, blocks: claimed, .. } = claim::of_a_keeper(shared, peer).await?;
     let mut given = Set::new();
     for range in &claimed & &set_of(heights) {
         let (mut span, mut tries) = (Span::from(range), 0);
@@ -183,6 +178,6 @@ async fn from_keeper(
             given.extend(sound);
         }
     }
-    let (_, claimed) = claim::of_a_keeper(shared, peer).await.filter(|it| it.0 == key)?;
-    Some((key, &given & &claimed))
+    let keeper = claim::of_a_keeper(shared, peer).await.filter(|it| it.key == key)?;
+    Some(Keeper { blocks: &given & &keeper.blocks, ..keeper })
 }

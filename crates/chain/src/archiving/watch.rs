@@ -113,19 +113,14 @@ async fn seek_marks(shared: &Shared, remote: &Remote) -> io::Result<bool> {
             apart_from.insert(other.mark.clone());
         }
     }
-    let mut beside = Vec::new();
-    for (peer, (key, _)) in shared.offsite.keepers().into_iter().filter(|_| site.has_a_server()) {
-        if !place.site_of_node(peer.to_string()).await.is_ok_and(|it| !it.overlaps(&site)) {
-            if !remote.known.lock().beside.contains(&key) {
-                tracing::warn!(
-                    "the keeper {peer} may be on the server of {place}, so they count once"
-                );
-            }
-            beside.push(key);
+    let keepers = shared.offsite.keepers();
+    let mut known = remote.known.lock();
+    for (peer, keeper) in keepers.iter().filter(|it| it.1.site.overlaps(&site)) {
+        if !known.beside.contains(&keeper.key) {
+            tracing::warn!("the keeper {peer} is on the server of {place}, so they count once");
+            known.beside.push(keeper.key);
         }
     }
-    let mut known = remote.known.lock();
-    known.beside = beside;
     if let Some((twin, _)) = twins.first().filter(|_| known.twins.is_empty()) {
         tracing::warn!(
             "the archives {place} and {twin} are one place, or on one disk or server, and count once"

@@ -16,6 +16,7 @@ use crate::{
     archive::Heights,
     copies::reliance::Request,
     framing::{Malformed, Reader, Writer},
+    offsite::keeper::Keeper,
     params::{RECENT, SHORT_GAP, SURVEY_PERIOD},
     shared::{Shared, address},
     wire::Span,
@@ -151,20 +152,27 @@ pub(crate) fn register(shared: &Arc<Shared>) {
 async fn call(shared: &Shared, peer: &Peer, wanted: Request) -> Option<Kept> {
     let request = vec![wanted.state.into(), wanted.archive.into()];
     let call = shared.network.call_within(peer, KEPT, Lane::Urgent, request.into(), SURVEY_PERIOD);
-    let kept = Kept::decode(call.await.ok()?).ok()?;
+    let (sites, is_named) =
+        (&shared.offsite.keepers_sites, shared.copies.keepers.lock().contains(peer));
+    let look_up = async {
+        if is_named {
+            sites.look_up(peer, SURVEY_PERIOD).await;
+        }
+    };
+    let kept = Kept::decode(tokio::join!(call, look_up).0.ok()?).ok()?;
     let is_other = kept.key != shared.key.mesh_key();
     let stays = kept.keeps == u64::MAX && !kept.intent.is_some_and(|it| it.wipes);
-    if is_other && stays && shared.copies.keepers.lock().contains(peer) {
-        let blocks = kept.blocks.iter().cloned().collect();
-        shared.offsite.keepers.lock().insert(peer.clone(), (Instant::now(), kept.key, blocks));
+    if let Some(site) = sites.of(peer).filter(|_| is_other && stays && is_named) {
+        let keeper = Keeper { key: kept.key, site, blocks: kept.blocks.iter().cloned().collect() };
+        shared.offsite.keepers.lock().insert(peer.clone(), (Instant::now(), keeper));
     } else {
         shared.offsite.keepers.lock().remove(peer);
     }
     is_other.then_some(kept)
 }
 
-/// The key of a named keeper, and the blocks that it now says are on its disk for good.
-pub(crate) async fn of_a_keeper(shared: &Shared, peer: &Peer) -> Option<(MeshKey, Set)> {
+/// A named keeper, with the blocks that it now says are on its disk for good.
+pub(crate) async fn of_a_keeper(shared: &Shared, peer: &Peer) -> Option<Keeper> {
     call(shared, peer, Request::default()).await?;
     shared.offsite.keepers().remove(peer)
 }
@@ -181,7 +189,7 @@ pub(crate) async fn ask(shared: &Shared, peer: &Peer, wanted: Request) -> Option
     Some(Claim {
         key: kept.key,
         is_validator: member.and_then(address).as_ref() == Some(peer),
-        is_named: shared.copies.keepers.lock().contains(peer),
+        is_named: shared.offsite.keepers_sites.is_first(peer, &shared.copies.keepers.lock()),
         at,
         intent: kept.intent,
         top: kept.blocks.iter().map(|it| *it.end()).max(),

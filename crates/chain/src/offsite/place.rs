@@ -6,9 +6,7 @@
 mod bucket;
 mod folder;
 
-use std::{
-    fmt, io, net::ToSocketAddrs, num::NonZero, ops::Range, path::PathBuf, sync::Arc, time::Duration,
-};
+use std::{fmt, io, num::NonZero, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_work::{Pool, Urgency, blocking};
@@ -84,12 +82,6 @@ impl Place {
             Store::Folder(root) => Site::of_folder(&root),
             Store::Bucket(bucket) => Ok(Site::of_server(&bucket.addresses()?)),
         };
-        self.call(PATIENCE, async { blocking(find).await }).await
-    }
-
-    /// That of the node at `HOST:PORT`. It is looked up on this place's threads, since a resolver may hang too.
-    pub(crate) async fn site_of_node(&self, address: String) -> io::Result<Site> {
-        let find = move || Ok(Site::of_server(&Vec::from_iter(address.to_socket_addrs()?)));
         self.call(PATIENCE, async { blocking(find).await }).await
     }
 

@@ -38,7 +38,7 @@ pub(crate) struct Known {
     pub(crate) apart_from: BTreeSet<String>,
     /// The names of those that are not, and when each was marked.
     pub(crate) twins: Vec<(String, Instant)>,
-    /// The keepers that run on its server, or whose addresses are unknown.
+    /// The keepers on its server of which the log has warned.
     pub(crate) beside: Vec<MeshKey>,
     /// The numbers of the folders of objects that have been listed.
     pub(crate) groups: Set,

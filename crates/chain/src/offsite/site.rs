@@ -34,10 +34,6 @@ impl Site {
         !self.0.is_disjoint(&other.0)
     }
 
-    pub(crate) fn has_a_server(&self) -> bool {
-        self.0.iter().any(|it| matches!(it, Support::Host(_) | Support::Port(_)))
-    }
-
     /// Of a server with these addresses. It calls none of them.
     pub(crate) fn of_server(addresses: &[SocketAddr]) -> Self {
         Self(addresses.iter().map(|it| server(*it, is_of_this_machine)).collect())
