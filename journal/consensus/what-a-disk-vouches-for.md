@@ -19,7 +19,7 @@ that the marks which call a disk lost outlived their cause. We want both of thes
 | A home | Is | Until |
 |---|---|---|
 | with a sound disk, that [kept its key](#the-argument) at the last change | sound | |
-| with a sound disk, that missed the last change, or runs with `--standby` | in doubt | it votes, or `promote --force` has it resume |
+| with a sound disk, that missed the last change, or runs with `--standby` | in doubt | it votes, or `promote --resume` ends the doubt |
 | with an empty disk, whose key's set has made no block | a newcomer | it hears of a higher term of its key |
 | that was wiped, restored or damaged in office, has stood by with a blank disk, or has heard of another home | lost | it votes, or its key is out of office |
 
@@ -53,7 +53,8 @@ For the second promise: a quorum of the old set has voted in r, so at most f mem
 | A promoted home signs in a new set only once n - f others have its term | Among four, one failure at a handover would then halt the chain |
 | **A home that missed the change is blank** | Built. It needs no message and no write in the usual case |
 | Start the engine anew when a home turns out to be in doubt | Built first. A test halted: a validator with a stuck archive votes after a restart only once it can archive. The fence now turns blank in place, which also keeps the connections |
-| End the doubt with `validator vouch` | That says that a disk is no image, which is true of a replaced primary. Operators run it on every machine after a power cut. `promote --force` already means "no other home signs" |
+| End the doubt with `validator vouch` | That says that a disk is no image, which is true of a replaced primary. Operators run it on every machine after a power cut. |
+| End it with `promote --force` | Built first, and [it forked the chain](../bugs/consensus/bug-forced-failback-vouched-for-its-disk.md). That says that no other home *signs*, and resuming needs that none *has signed* |
 | `--standby` is ignored by a home that holds the highest term | After a forced failover the old primary believes that it does, and the runbook relies on the flag there |
 | Name each mark after its key | `d595354a` must still read them. They go or are put aside with a change of key instead |
 

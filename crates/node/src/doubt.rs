@@ -82,9 +82,9 @@ impl Doubt {
 
     fn missed_handover(&self) -> HostWarning {
         let message = format!(
-            "the validator set changed while this node was away, so its disk counts as lost until it \
-             has voted. If the chain is halted and NO other home has signed with its key since, run \
-             `kestrel validator promote --force --home {}`",
+            "this node has been a standby, or away while the validator set changed, so its disk counts \
+             as lost until it has voted. If the chain is halted and NO other home has signed with its \
+             key since this one did, run `kestrel validator promote --resume --home {}`",
             self.home.display()
         );
         warning("disk_in_doubt", message)

@@ -31,7 +31,7 @@ use tracing::{error, info, warn};
 use self::note::Stance;
 use self::patience::{HALTED_AFTER, Patience, STUCK_AFTER};
 use self::twins::{Twin, Twins};
-use crate::home::{DeposedMark, FORCE_FILE, Home, HomeError, PROMOTE_FILE};
+use crate::home::{DeposedMark, FORCE_FILE, Home, HomeError, PROMOTE_FILE, RESUME_FILE};
 use crate::monitor::participation::Participation;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -63,6 +63,7 @@ impl Standby {
     ) -> Result<Self, HomeError> {
         let _ = fs::remove_file(home.data_dir().join(PROMOTE_FILE));
         let _ = fs::remove_file(home.data_dir().join(FORCE_FILE));
+        let _ = fs::remove_file(home.data_dir().join(RESUME_FILE));
         let (votes, chain) = (home.consensus_dir(), *home.genesis.chain_id());
         let deposed = DeposedMark::of(home);
         let is_standby = is_standby || deposed.is_set();
@@ -95,7 +96,7 @@ impl Standby {
         self.stance() < Stance::Starting
     }
 
-    /// Whether it has missed a handover, and has neither voted nor left the signing to another since.
+    /// Whether its sound disk is in doubt, and it has neither voted nor left the signing to another since.
     pub fn awaits_operator(&self) -> bool {
         self.terms.has_missed_handover() && !self.is_idle()
     }
@@ -238,9 +239,12 @@ impl Standby {
         if is_promoted {
             self.terms.promote();
         }
-        if self.terms.may_be_forced() && fs::remove_file(data.join(FORCE_FILE)).is_ok() {
+        if self.terms.is_being_promoted() && fs::remove_file(data.join(FORCE_FILE)).is_ok() {
             warn!("this promotion is forced, and waits for no other validator to record it");
             self.terms.force();
+        }
+        if self.terms.may_resume() && fs::remove_file(data.join(RESUME_FILE)).is_ok() {
+            self.terms.allow_resuming();
         }
     }
 

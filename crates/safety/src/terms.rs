@@ -83,6 +83,15 @@ struct Promotion {
     term: Option<Term>,
 }
 
+/// What its operator has told a home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Word {
+    /// To take over without waiting for the record. Another home may well have signed.
+    Force,
+    /// That no other home has signed since this one did.
+    Resume,
+}
+
 /// What one home knows of terms. `K` names a validator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Terms<K> {
@@ -93,8 +102,7 @@ pub struct Terms<K> {
     stands_by: bool,
     has_missed_handover: bool,
     promotion: Option<Promotion>,
-    /// Whether its operator wants it to sign, whoever else is there.
-    is_forced: bool,
+    word: Option<Word>,
     highest: BTreeMap<K, Term>,
     witnesses: BTreeMap<K, Witness>,
 }
@@ -111,7 +119,7 @@ impl<K: Ord + Clone> Terms<K> {
             stands_by: false,
             has_missed_handover: false,
             promotion,
-            is_forced: false,
+            word: None,
             highest,
             witnesses,
         };
@@ -146,7 +154,7 @@ impl<K: Ord + Clone> Terms<K> {
         self.stands_by = true;
     }
 
-    /// Whether it did not [keep its key](crate::Entry::keeps_its_key) in a new set. Its disk must say so.
+    /// Whether it did not [keep its key](crate::Entry::keeps_its_key) in a new set, or was promoted from a sound disk. Its disk must say so.
     pub fn has_missed_handover(&self) -> bool {
         self.has_missed_handover
     }
@@ -166,14 +174,15 @@ impl<K: Ord + Clone> Terms<K> {
         self.stands_by || self.has_missed_handover || is_second_home
     }
 
-    /// Ends that if it was [forced](Self::force), and its own term is the highest that it knows of. Returns whether it did.
+    /// Ends that if it was [told to](Self::allow_resuming), and its own term is the highest that it knows of. Returns whether it did.
     pub fn resume(&mut self) -> bool {
         let own = match self.holding {
             Holding::Nothing => Term::FIRST,
             Holding::Term(term) => term,
             Holding::Standby => return false,
         };
-        let resumes = self.is_forced && self.is_unsure() && own >= self.highest(&self.me);
+        let resumes =
+            self.word == Some(Word::Resume) && self.is_unsure() && own >= self.highest(&self.me);
         if resumes {
             self.end_doubts();
         }
@@ -182,7 +191,7 @@ impl<K: Ord + Clone> Terms<K> {
 
     fn end_doubts(&mut self) {
         (self.stands_by, self.has_missed_handover) = (false, false);
-        (self.promotion, self.is_forced) = (None, false);
+        (self.promotion, self.word) = (None, None);
     }
 
     /// The highest term that `key` is known to have signed.
@@ -246,24 +255,33 @@ impl<K: Ord + Clone> Terms<K> {
         self.learn(self.me.clone(), term);
     }
 
-    /// Begins a promotion.
+    /// Begins a promotion. That takes the key from another home, so a sound disk stays unsure even if it restarts as no standby.
     pub fn promote(&mut self) {
-        (self.promotion, self.is_forced) = (Some(Promotion { term: None }), false);
+        let is_sound = self.holding != Holding::Standby && !self.is_deposed();
+        self.has_missed_handover |= self.stands_by && is_sound;
+        (self.promotion, self.word) = (Some(Promotion { term: None }), None);
     }
 
-    /// Whether [`Self::force`] could help it.
-    pub fn may_be_forced(&self) -> bool {
-        self.promotion.is_some() || self.has_missed_handover && self.may_sign()
-    }
-
-    /// Has the promotion under way, if any, wait for nobody, and lets an unsure home resume.
+    /// Has the promotion under way, if any, wait for nobody.
     pub fn force(&mut self) {
-        self.is_forced = self.may_be_forced();
+        self.word = self.promotion.map(|_| Word::Force);
+    }
+
+    /// Whether [`Self::allow_resuming`] could help it.
+    pub fn may_resume(&self) -> bool {
+        self.has_missed_handover && (self.is_being_promoted() || self.may_sign())
+    }
+
+    /// Takes its operator's word that no other home has signed since this one did.
+    pub fn allow_resuming(&mut self) {
+        if self.may_resume() {
+            self.word = Some(Word::Resume);
+        }
     }
 
     /// Whether its promotion waits for nobody.
     pub fn is_forced(&self) -> bool {
-        self.is_forced
+        self.word == Some(Word::Force)
     }
 
     /// Whether a promotion is under way.
@@ -279,7 +297,7 @@ impl<K: Ord + Clone> Terms<K> {
             }
             self.holding = Holding::Term(term);
         }
-        (self.promotion, self.is_forced) = (None, false);
+        (self.promotion, self.word) = (None, None);
         !self.may_sign()
     }
 
@@ -312,7 +330,7 @@ impl<K: Ord + Clone> Terms<K> {
     ///
     /// The term is taken only once enough others are there to sync it, so that a promotion in vain deposes nobody.
     pub fn advance(&mut self, voters: &[K], drawn: Term) {
-        let (Some(Promotion { term }), is_forced) = (self.promotion, self.is_forced) else {
+        let (Some(Promotion { term }), is_forced) = (self.promotion, self.is_forced()) else {
             return;
         };
         // Under four validators, there are no n - f others, and no liars.
@@ -426,15 +444,18 @@ mod tests {
     }
 
     #[test]
-    fn an_unsure_home_resumes_only_if_it_is_forced_and_knows_of_no_higher_term() {
-        for (is_forced, known, resumes) in [(true, 0, true), (false, 0, false), (true, 1, false)] {
+    fn an_unsure_home_resumes_only_if_it_is_told_to_and_knows_of_no_higher_term() {
+        for (tell, known, resumes) in [
+            (Terms::allow_resuming as fn(&mut Terms<usize>), 0, true),
+            (Terms::allow_resuming, 1, false),
+            (Terms::force, 0, false),
+            (|_| (), 0, false),
+        ] {
             let mut terms = Terms::new(0, Holding::Term(Term::FIRST));
             terms.stand_by();
             terms.promote();
             terms.learn(0, Term { number: known, ..Term::FIRST });
-            if is_forced {
-                terms.force();
-            }
+            tell(&mut terms);
             assert_eq!([terms.resume(), !terms.is_unsure(), terms.may_sign()], [resumes; 3]);
         }
     }

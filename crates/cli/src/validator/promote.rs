@@ -6,7 +6,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::Role;
-use kestrel_node::home::{DATA_DIR, FORCE_FILE, PROMOTE_FILE};
+use kestrel_node::home::{DATA_DIR, FORCE_FILE, PROMOTE_FILE, RESUME_FILE};
 use tokio::time::{sleep, timeout};
 
 use crate::remote::{Remote, Resident, explain};
@@ -23,6 +23,10 @@ pub struct Args {
     /// only with --standby afterwards
     #[arg(long)]
     force: bool,
+    /// End a halt: state that NO other home has signed with this key since this one did, so that its disk counts as sound.
+    /// If one has, this can fork the chain
+    #[arg(long, conflicts_with = "force")]
+    resume: bool,
 }
 
 impl Args {
@@ -35,10 +39,13 @@ impl Args {
             before.role == Role::Validator,
             "this node is still starting, or its key is not in the set: see `kestrel status`"
         );
-        let force = self.home.join(DATA_DIR).join(FORCE_FILE);
+        let [force, resume] = [FORCE_FILE, RESUME_FILE].map(|it| self.home.join(DATA_DIR).join(it));
+        let withdraw = || [&force, &resume].into_iter().for_each(|it| drop(fs::remove_file(it)));
         // An interrupted command may have left one.
-        let _ = fs::remove_file(&force);
-        for (file, is_wanted) in [(&force, self.force), (&request, before.standby)] {
+        withdraw();
+        for (file, is_wanted) in
+            [(&force, self.force), (&resume, self.resume), (&request, before.standby)]
+        {
             if is_wanted {
                 fs::write(file, []).with_context(|| format!("cannot make {}", file.display()))?;
             }
@@ -61,7 +68,7 @@ impl Args {
             }
         };
         let outcome = timeout(PATIENCE, takes_over).await;
-        let _ = fs::remove_file(&force);
+        withdraw();
         match outcome {
             Ok(outcome) => outcome?,
             Err(_) if fs::remove_file(&request).is_ok() => {

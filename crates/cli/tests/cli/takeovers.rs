@@ -10,6 +10,7 @@ use crate::{
 };
 
 const GOVERNORS: &str = "--key net/governance/0.key --key net/governance/1.key";
+const RESUME: &str = "validator promote --resume";
 
 fn await_blocks(fleet: &Fleet, node: u16, count: u64) {
     let goal = fleet.height(node) + count;
@@ -21,12 +22,12 @@ fn await_vote(fleet: &Fleet, node: u16) {
     await_blocks(fleet, node, 2);
 }
 
-/// The node must not vote before its status has named this command.
-fn await_advice(fleet: &Fleet, node: u16, command: &str) {
+/// The node must not vote before its status has named the command.
+fn await_advice(fleet: &Fleet, node: u16, peers: u64) {
     eventually(|| {
         let status = fleet.status(node);
         assert!(status["voting"] != true, "it goes on unasked");
-        status["connected_validators"] == 2 && status.to_string().contains(command)
+        status["connected_validators"] == peers && status.to_string().contains(RESUME)
     });
 }
 
@@ -45,14 +46,13 @@ fn a_validator_that_has_missed_a_handover_vouches_only_on_its_operators_word() {
     fleet.kill(1);
     fleet.wipe(2);
 
-    let force = "validator promote --force";
     paused.signal(Signal::CONT);
     eventually(|| fleet.height(3) == fleet.height(0) && fleet.status(3)["voting"] != true);
-    await_advice(&fleet, 3, force);
+    await_advice(&fleet, 3, 2);
     paused.stop(Signal::KILL);
     fleet.start([3]);
-    await_advice(&fleet, 3, force);
-    fleet.shell.ok(&format!("{force} --home net/node3"));
+    await_advice(&fleet, 3, 2);
+    fleet.shell.ok(&format!("{RESUME} --home net/node3"));
     await_vote(&fleet, 3);
 }
 
@@ -121,13 +121,27 @@ fn a_flag_that_was_left_on_costs_no_sound_disk() {
     restart(&mut fleet, "");
     (1..4).for_each(|node| await_vote(&fleet, node));
 
+    // A forced promotion does not say that no other home has signed, and neither does a restart after it.
+    stand_by(&mut fleet);
+    for node in 1..4 {
+        for request in ["promote-by-force", "promote"] {
+            fleet.shell.write(&format!("{}/data/{request}", home(node)), "");
+        }
+    }
+    (1..4).for_each(|node| await_advice(&fleet, node, 3));
+    for node in 1..4 {
+        let marks = fleet.shell.path(&format!("{}/data/consensus/marks", home(node)));
+        let is_doubt = |it: fs::DirEntry| it.file_name().to_string_lossy().contains("missed");
+        eventually(|| fs::read_dir(&marks).unwrap().flatten().any(is_doubt));
+    }
+    restart(&mut fleet, "");
+    (1..4).for_each(|node| await_advice(&fleet, node, 3));
+
     stand_by(&mut fleet);
     thread::scope(|scope| {
         for node in 1..4 {
             let shell = &fleet.shell;
-            scope.spawn(move || {
-                shell.ok(&format!("validator promote --force --home {}", home(node)))
-            });
+            scope.spawn(move || shell.ok(&format!("{RESUME} --home {}", home(node))));
         }
     });
     await_vote(&fleet, 0);

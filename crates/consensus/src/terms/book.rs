@@ -26,7 +26,7 @@ const TERM: &str = "term-";
 const OWN: &str = "term-own-";
 /// The home has none, and needs a promotion.
 const WANTED: &str = "term-wanted";
-/// The key follows, whose handover this home has missed.
+/// The key follows, whose handover this home has missed, or for which its sound disk awaits a promotion.
 const MISSED: &str = "term-missed-";
 /// What [`WANTED`] is called while the home has another key. The earlier one follows.
 const WAS_WANTED: &str = "wanted-by-";
@@ -177,9 +177,14 @@ impl TermBook {
         self.state().rule.has_missed_handover()
     }
 
-    /// See [`Terms::may_be_forced`].
-    pub fn may_be_forced(&self) -> bool {
-        self.state().rule.may_be_forced()
+    /// See [`Terms::may_resume`].
+    pub fn may_resume(&self) -> bool {
+        self.state().rule.may_resume()
+    }
+
+    /// See [`Terms::allow_resuming`].
+    pub fn allow_resuming(&self) {
+        self.state().rule.allow_resuming();
     }
 
     /// Whether the disk vouches for no vote, whatever its operator may say. It blocks.

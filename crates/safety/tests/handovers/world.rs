@@ -217,7 +217,7 @@ impl World {
         ((!signers | second_votes | setup.liars) & set).count_ones() as usize >= quorum(set)
     }
 
-    /// Whether f + 1 vouch once all holders are up. One that is in doubt gets `promote --force`.
+    /// Whether f + 1 vouch once all holders are up. One that is in doubt gets `promote --resume`.
     pub fn can_go_on(&self, setup: &Setup) -> bool {
         let set = setup.sets[self.epoch];
         let vouches = |key: &usize| {
@@ -228,7 +228,7 @@ impl World {
             if !this.terms.may_sign() {
                 this.terms.promote();
             }
-            this.terms.force();
+            this.terms.allow_resuming();
             this.terms.resume();
             this.standing(setup).vouches()
         };
