@@ -2,7 +2,7 @@
 
 - **Decision.** A disk vouches for its key in a validator set only if its node was there when that set began, or has voted in it since. One function, `Standing::of`, says whether a home is sound, a newcomer, in doubt or lost.
 - **Main figure.** Three sequences that forked the chain and two that halted it for good no longer do, on real processes and in a model. The model found a fourth fork.
-- **Status.** Current. Nobody but its author has checked [the argument](#the-argument) yet, and [some cases are left](#what-is-left).
+- **Status.** Current. An independent tester (a model) found two forks through [the argument](#the-argument), which is corrected here, and [some cases are left](#what-is-left).
 
 Code: `crates/safety/src/standing.rs` is the rule, and `crates/consensus/src/signing/keyholder.rs` applies it. The model is `crates/safety/tests/handovers/`.
 
@@ -33,16 +33,20 @@ Let r be the round that first proposed the old set's last block. A home is a fir
 
 1. **Its disk has a vote in r or later, and its tip is that block.** It had tenure and an admitted term then, so no promotion was on record before r.
 2. **It has tenure in the old set's last epoch at the moment when it learns of the new set.** The same holds, since the block is final by then.
-3. **Its key is to be added, and it has had tenure on the mesh in that last epoch.** It took a new term then, which outranks the key's earlier homes, and showed that to all who were connected.
+3. **Its key is to be added, and it has had tenure on the mesh in that last epoch.** It knew of no other home that had prepared so, and took a new term, which outranks the homes from before the key left. It showed that to a quorum of the *old* set, which need not meet one of the new.
 4. **It is a newcomer, and its tip is that block.** It shows the first term, so whoever knows of another home refuses it. It then becomes blank.
 
-Could a second home pass too? It would have to be promoted in the old set after r. So while a change is pending, or the next block ends the epoch, a promotion waits for a final block that was proposed above its fence.
+Could a second home pass too? In the first two ways it would have to be promoted in the old set after r. So while a change is pending, or the next block ends the epoch, a promotion waits for a final block that was proposed above its fence.
 If that is not the last block, the earlier home has no vote in r. If it is, the promotion ends in the new set, where terms cover it.
+
+We first claimed that for all four ways, [which was wrong](../bugs/consensus/bug-two-homes-of-a-pending-key.md). The last two pass a home that was there at any time in the last epoch, or never, so no record in the old set shuts it out.
+So a key that is yet to be added is not promoted, and a home that hears of another's term for the same office does not prepare. Both take over in the new set. Two empty homes that never hear of each other still both pass.
 
 A home judges itself only when it learns of the new set, and may have answered before. So **a claim vouches in a set only if it names a round of that set.** A home's claims do so only after it has judged itself. A process whose
 question is about an earlier moment asks again about the present.
 
 For the second promise: a quorum of the old set has voted in r, so at most f members are in doubt, and with the same members f + 1 of any quorum vouch. Newcomers vouch too. Only a set that has shrunk to its absent members, or has lost a disk as well, needs the command.
+That counts only who vouches. It overlooked that a liar's claim gains weight once honest ones from before the set are dropped, which the main model does not do.
 
 ## Options
 
@@ -73,6 +77,7 @@ We wrote it after the first form of the fix, with the old rules as switches.
 | Claims from before a set count in it | The fork beside the liar | 1,920 |
 | A standby is a newcomer if its key is | A fork | 93,139 |
 | A newcomer shows no term | A fork | 93,139 |
+| The old set promotes a key that is yet to be added | A fork, which a tester had found first | 6,333 |
 | Marks outlive their key; the flag marks any disk | A halt each | 879; 1,187 |
 
 **It found a hole in our first form.** A newcomer that had yet to vote showed no term, so nobody refused it after its standby had been promoted. Two such primaries forked the chain. No tester had seen that. It also showed
@@ -100,6 +105,8 @@ It ran once, with a debug build of this release on four cores of a busy machine,
 ## What is left
 
 - **A home in doubt takes over like a blank one** if f + 1 vouch and none knows of its successor. Those can only be newcomers that were down from before the failover, or liars' victims in a large set. It is then a takeover that is not on record, [as before](terms.md#what-is-left).
+- **Two empty homes of a new key are both newcomers** if no answer tells one of the other, as when the first was down from its change to the handover. Each looks like the only home of its key, which must vouch. The second is then a takeover that is not on record.
+- **A set in which at most f vouch, since its new keys have changed homes after they prepared, waits for their first homes.** No command ends that if those are gone (*reasoned*).
 - **A promotion does not wait** if the change is still in no final block while the set's last block is notarized.
 - **A node of `d595354a` does not judge itself,** so a key is covered only once its homes run this release.
 - **Disks that `d595354a` has marked under `--standby` stay lost,** since nothing tells them from true standbys.

@@ -230,6 +230,13 @@ impl<K: Ord + Clone> Terms<K> {
         !self.is_newcomer && !self.admits(&self.me, self.shown())
     }
 
+    /// Whether no other home is known to have prepared for the office whose [floor](Term::floor) this is. One that has
+    /// vouches as a newcomer, and those who could record its replacement may all leave with the old set.
+    pub fn may_prepare(&self, floor: Term) -> bool {
+        let highest = self.highest(&self.me);
+        highest < floor || self.holding == Holding::Term(highest)
+    }
+
     /// Whether terms let this home sign.
     pub fn may_sign(&self) -> bool {
         let awaits_promotion = self.stands_by || self.holding == Holding::Standby;
@@ -329,6 +336,7 @@ impl<K: Ord + Clone> Terms<K> {
     /// Takes a promotion as far as the answers allow. Call it only while nothing else keeps the home from signing.
     ///
     /// The term is taken only once enough others are there to sync it, so that a promotion in vain deposes nobody.
+    /// A key that is yet to be added waits for its own set, since a quorum of these `voters` need not meet any of that.
     pub fn advance(&mut self, voters: &[K], drawn: Term) {
         let (Some(Promotion { term }), is_forced) = (self.promotion, self.is_forced()) else {
             return;
@@ -336,7 +344,7 @@ impl<K: Ord + Clone> Terms<K> {
         // Under four validators, there are no n - f others, and no liars.
         let needed = if is_forced { 0 } else { quorum(voters).min(voters.len() - 1) };
         let synced = voters.iter().filter(|it| self.has_synced(it, term.unwrap_or(Term::FIRST)));
-        if synced.count() < needed || self.is_deposed() {
+        if synced.count() < needed || self.is_deposed() || !voters.contains(&self.me) {
             return;
         }
         match term {
@@ -470,6 +478,26 @@ mod tests {
         };
         let newcomer = Terms::new(0, Holding::Nothing).next(Term::floor(5));
         assert!(promoted_in(4) < newcomer && newcomer < promoted_in(5));
+    }
+
+    #[test]
+    fn the_standby_of_a_key_that_is_yet_to_be_added_is_promoted_only_in_its_own_set() {
+        let terms = &mut promoted();
+        (1..5).for_each(|key| assert!(terms.hear(key, SOUND)));
+        terms.advance(&[1, 2, 3, 4], DRAWN);
+        assert_eq!(terms.shown(), None);
+        assert!(exchange(terms, 4, &[SOUND; 3]));
+    }
+
+    #[test]
+    fn only_one_home_prepares_for_an_office_whatever_homes_its_key_had_before_it_left() {
+        let (floor, mut first) = (Term::floor(5), Terms::new(0, Holding::Nothing));
+        first.learn(0, Term { promotions: Term::floor(4).promotions + 3, ..DRAWN });
+        let mut second = first.clone();
+        assert!(first.may_prepare(floor));
+        first.take(first.next(floor));
+        second.learn(0, first.highest(&0));
+        assert!(first.may_prepare(floor) && !second.may_prepare(floor) && second.is_unsure());
     }
 
     #[test]

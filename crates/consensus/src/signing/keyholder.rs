@@ -90,13 +90,14 @@ impl Keyholder {
         }
     }
 
-    /// A key that is about to be added has no vote that could matter, whatever this disk has lost. The home that has
+    /// A key that is about to be added has no vote that could matter, whatever this disk has lost. The first home to have
     /// tenure then is the key's first in the new set, and its disk must say so in case it restarts across the handover.
     pub async fn prepare_for_office(&self) -> Result<Infallible, Error> {
         let mut prepared = None;
         loop {
             let is_awaited = |it: &Roster| it.me().is_none() && !self.members.keys().is_empty();
             if let Some(Roster { epoch, set, .. }) = self.with_tenure().filter(is_awaited)
+                && self.terms.state().rule.may_prepare(self.floor_from(&set))
                 && prepared.replace(epoch) != Some(epoch)
             {
                 let (marks, begun) = (self.votes.marks.clone(), Round::new(epoch, View::zero()));

@@ -30,6 +30,8 @@ enum Rule {
     StandbysLookNew,
     /// A newcomer vouches without a term until it has voted.
     NewcomersShowNoTerm,
+    /// The old set records the promotion of a key that is yet to be added.
+    OldSetsPromote,
     /// A disk that was lost under one key is so under the next.
     MarksOutliveTheKey,
     /// A start with `--standby` marks any disk as lost.
@@ -150,6 +152,12 @@ fn the_standbys_of_newcomers_forked_the_chain() {
     let setup = Setup { sets: REPLACED, doubled: 0b111_0000, ..PLAIN };
     setup.tells_apart(Rule::StandbysLookNew, NO_FORK);
     setup.tells_apart(Rule::NewcomersShowNoTerm, NO_FORK);
+}
+
+#[test]
+fn so_did_newcomers_that_had_failed_over_before_their_handover() {
+    let setup = Setup { sets: &[0b1111, 0b11_0011], doubled: 0b11_0000, ..PLAIN };
+    setup.tells_apart(Rule::OldSetsPromote, NO_FORK);
 }
 
 #[test]

@@ -111,9 +111,16 @@ impl World {
             let (key, others) = (this.key, set & !(1 << this.key));
             let groups = |size| self.groups(setup, others, size).into_iter();
             if !setup.has(self.epoch, key) {
-                // A new key can only gain by it.
-                let is_awaited = !is_last && setup.has(self.epoch + 1, key) && setup.has(0, key);
-                let may = is_awaited && self.holders[key] == home && this.terms.may_sign();
+                let is_awaited = !is_last && setup.has(self.epoch + 1, key);
+                if is_awaited && this.terms.holding() == Holding::Standby {
+                    actions
+                        .extend(groups(quorum(set)).map(|peers| Action::Promote { home, peers }));
+                }
+                // A new key can only gain by preparing.
+                let may = is_awaited
+                    && setup.has(0, key)
+                    && self.holders[key] == home
+                    && this.terms.may_sign();
                 if may && this.marked < round(self.epoch, 1) {
                     actions
                         .extend(groups(quorum(set)).map(|peers| Action::Prepare { home, peers }));
@@ -250,11 +257,16 @@ impl World {
 
     /// Hears them, takes a term, has them sync it, and hears them again.
     fn promote(&mut self, setup: &Setup, home: usize, peers: &[usize], view: u64) -> Option<()> {
-        let (mut this, voters) = (self.get(home).clone(), members(setup.sets[self.epoch]));
+        let mut this = self.get(home).clone();
+        let is_pending = !setup.has(self.epoch, this.key);
+        let voters = match is_pending && setup.rule == Rule::OldSetsPromote {
+            true => Vec::from_iter(peers.iter().map(|it| it % KEYS).chain([this.key])),
+            false => Vec::from_iter(members(setup.sets[self.epoch])),
+        };
         this.terms.promote();
         for _ in 0..2 {
             this.opens(setup, &self.describe(setup, peers), LAST + 2).then_some(())?;
-            this.terms.advance(&Vec::from_iter(voters.clone()), drawn(home));
+            this.terms.advance(&voters, drawn(home));
             let term = this.terms.shown()?;
             peers.iter().for_each(|it| self.home(*it).terms.learn(this.key, term));
         }
@@ -262,6 +274,10 @@ impl World {
         let is_old = this.opens(setup, &self.describe(setup, peers), BLOCK);
         this.terms.forget_witnesses();
         (this.votes, this.marked) = (Votes::Kept, round(self.epoch, if is_old { 1 } else { view }));
+        if is_pending {
+            // It prepares for office, and has no vote yet.
+            this.votes = Votes::Empty;
+        }
         self.holders[this.key] = home;
         *self.home(home) = this;
         Some(())
