@@ -44,4 +44,4 @@ Until then such an object counts as listed. It never counts as read back, so no 
 
 - Places that counted as two may now count as one, such as two exports of one file server. Their nodes stop deleting, and say why.
 - One small read for each object, after each start.
-- After a rollback, a node cannot read a partial object. It asks its peers for those blocks.
+- After a rollback, a node cannot read a partial object. It asks its peers for those blocks, so [all nodes must not go back at once](../bugs/chain/bug-rollback-hid-partial-objects.md).
