@@ -1,7 +1,7 @@
 # The journal's bugs
 
 Each entry says how one bug showed, what caused it, and how it was fixed. It describes the code of its time: many of these
-mechanisms have since been replaced, and [the decisions](../README.md) say by what. The open bugs are in [the known issues](../../docs/known-issues.md).
+mechanisms have since been replaced, and [the decisions](../README.md) say by what. The open bugs are in [the known issues](../../README.md#known-issues).
 
 - [chain](chain/README.md)
 - [clients](clients/README.md)

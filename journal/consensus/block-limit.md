@@ -106,7 +106,7 @@ These are [the model's figures](../testing/large-set-model.md#results), of one r
 ### Why the limit stays
 
 Every payer waits behind a backlog, while a late joiner costs the chain little as long as a quorum votes. Where the joiner's vote was needed, its first came as soon under either rule: after 2.5 to 4.8 s, against 2.3 to 6.3.
-The limit is also 300 lines shorter. The price is P19 on machines or links below the recommended ones, which is [a known issue](../../docs/known-issues.md#costs-time).
+The limit is also 300 lines shorter. The price is P19 on machines or links below the recommended ones, which is [a known issue](../../README.md#known-issues).
 
 The scenarios that join behind a backlog on one core or a thin link now set a limit: 6,000 for `one-core/`, `rough`, `herd-halted` and `power-loss`, 4,000 for `thin-link*`, and 300 for `replacing/`.
 The first two values are those measured above. The last is calculated, and none of those scenarios was run whole with its new limit. `backlog.toml` keeps the default, since it holds a drain to a time and has no joiner on trial.

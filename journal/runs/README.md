@@ -14,6 +14,7 @@
 - [Attacking the Python and TypeScript clients](attacking-the-clients.md). An independent tester (a model) found no forged answer and no double payment in either client, but an old balance and five smaller faults.
 - [Attacking the faster node](attacking-the-faster-node.md). Reading the changes since `c194c90c` found a way to a wrong vote in older code, and four smaller faults in the new.
 - [Attacking the fill's window, and five other changes](attacking-the-fills-window.md). An independent tester (a model) found that far peers kept a joiner's fill at 1.1 MB a second on an idle link of 500 Mbit/s.
+- [Attacking `d595354a` again, and then its fixes](attacking-the-fixes-for-d595354a.md). Three independent testers (models) found 18 more bugs in `d595354a`.
 - [Attacking the last mechanisms](attacking-the-last-mechanisms.md). Reading the changes from `6fd42fcf` to `5251338c` found two faults in them, and two in older code.
 - [Attacking the log of paths](attacking-the-log-of-paths.md). An opening writes down which logged paths it overrules, and a frame says whether its writer saw the log.
 - [Attacking the private network, guarded keys and large sets](attacking-the-private-network.md). An independent tester (a model) ran real processes of `d9858f5d`, each in its own network namespace, beside clients whose answers were checked against a replay of the blocks.

@@ -29,6 +29,7 @@
 - [After a power cut, the index of transfers came back late](bug-index-after-a-power-cut.md). The files of the index were never synced, so a power cut could take many of them, and making them again took longer than the 5 s that are promised.
 - [An earlier chain's index hid final transfers](bug-index-of-another-chain-believed.md). A node gave 404 for a final transfer, and `searched` covered its block.
 - [On busy cores, a restarted node was slow to find its transfers again](bug-index-on-busy-cores.md). After a start, the first 128 blocks that the index lacks are indexed at the priority of answers.
+- [A keeper on an archive's server counted as a second place](bug-keeper-on-an-archives-server.md). With a keeper and a bucket on one machine, every validator was ready while old blocks were on that machine alone.
 - [A height whose state was kept was called `gone`](bug-kept-height-called-gone.md). Its proof needs a certificate, which went with the block when `history_blocks` was below `retain_blocks`.
 - [Anyone could sign for the address of all zeros](bug-keys-of-small-order.md). One fixed signature holds for each of 14 addresses, so a stranger could spend from them, or govern as one.
 - [Five strangers stopped a follower's download of old blocks](bug-liars-in-turn.md). Five followers that sent junk in turn kept a follower from ever asking a validator for old blocks.
@@ -53,6 +54,7 @@
 - [A reply that ended in junk made unwritten blocks count as held](bug-reply-that-ends-in-junk.md). The good blocks of a reply were kept in memory before its last record was checked.
 - [An empty subfolder or a reset cleared the mark of a safety violation](bug-reset-or-subfolder-took-the-mark.md). A node that had lost `data/chain` started again if an empty `voted/` was left there, or if `db reset` had set its state aside.
 - [An old balance passed for recent on the poll of a retired set](bug-retired-sets-poll.md). Validators that were cut off at their set's last block still attested that nothing came after it.
+- [A rollback of all nodes hid the neighbours of lost blocks](bug-rollback-hid-partial-objects.md). `d595354a` passes over an archive's partial objects, so after all nodes had gone back to it at once, none gave the twelve blocks beside a declared loss.
 - [Rot in an old block was never noticed](bug-rot-in-old-blocks.md). Nothing read an old block again, so a damaged one was lost with the other copy while every check passed.
 - [The runbook let the last copy of a block be removed](bug-runbook-removes-last-block.md). The runbook took a node that serves block 1 to hold the whole history, and its recipe for a new disk did not ask about history at all.
 - [An archive that never answered was presumed full for ever](bug-silent-archive-presumed-full.md). A node whose archives were away from its start never fetched old blocks, although its peers had them.

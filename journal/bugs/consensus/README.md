@@ -29,6 +29,7 @@
 - [A set that had shrunk forgot its failovers](bug-failover-forgotten-by-a-smaller-set.md). Two primaries that had been replaced came back after three of seven validators were removed, and made a second chain.
 - [Faithful copies on most validators halt the chain](bug-faithful-copies-halt-the-chain.md). Open.
 - [When two thirds restart together, the others lead for a minute](bug-few-lead-after-a-restart.md). If f of the f + 1 validators that did not restart are faulty, there may be no block for that minute.
+- [A forced failback vouched for a replaced primary](bug-forced-failback-vouched-for-its-disk.md). After a forced failover, the old primary returned under `--standby` and got `promote --force`, both as the runbook says.
 - [A standby that had once signed passed for a good disk](bug-former-primary-passed-for-a-good-disk.md). Its votes ended at the last failover, and it vouched for them as the key's newest.
 - [A full disk was reported as an unreadable store of blocks](bug-full-disk-under-another-name.md). A validator that started on a full disk could end with `consensus cannot read its store of blocks`.
 - [A file that had grown aborted every start](bug-grown-file-aborts-every-start.md). Several files were read into as much memory as their size said.
@@ -83,6 +84,7 @@
 - [An incomplete voter did not serve its only copy of a final block](bug-stranded-vote.md). A node fetches the history down to the blocks that it voted for, and archives those, also while its state is incomplete.
 - [A process that could not sign kept its twin from signing](bug-stuck-process-held-its-key.md). A process kept the rank of its last vote for ever.
 - [A second process passed for a restart](bug-twin-passed-for-a-restart.md). A young process was answered at once if the last connection with its key had been reset.
+- [Two homes of a key that was yet to be added both vouched](bug-two-homes-of-a-pending-key.md). Two newcomers failed over while their change was pending and a validator was down.
 - [Newcomers that were upgraded before their first vote counted as lost](bug-upgraded-newcomer-counted-as-lost.md). If most of a set was new, an upgrade in the second after its handover left the chain halted.
 - [A log of votes that had lost its end passed for whole](bug-vote-log-lost-its-end.md). Zeros at the end of the log look like a write that a power cut prevented, so sent votes were forgotten in silence.
 - [A validator whose vote log was gone did not count as blank](bug-vote-log-that-is-gone.md). With a mark of a vote above the tip and no log, a start now counts those votes as lost, as it did for a log of junk.

@@ -59,6 +59,7 @@
 - [Two operators passed a gate at once](bug-two-operators-passed-a-gate.md). Each node counted the other, so two of four validators were both safe to stop, and two of three keepers both safe to wipe.
 - [`safe-to-wipe` overlooked blocks that the node had not proven](bug-unproven-blocks-were-overlooked.md). The gate passed on the only copy of blocks below a gap in the headers.
 - [A block that a backup failed to give was called gone](bug-unread-backup-was-gone.md). After one passing read error in a folder of `backups`, the node answered 410, which no client retries.
+- [An upgrade vouched for a state that was lost](bug-upgrade-vouched-for-a-lost-state.md). A validator that lost its state's disk and came back with a new build was ready without any reading, and the next wipe lost accounts.
 - [`wait --for history` read nothing](bug-wait-for-history-read-nothing.md). The runbook's only check before `history_blocks` passed at once over rot, and the other nodes then deleted the last sound copies.
 - [With an encrypted key, a wait judged another node](bug-wait-judged-another-node.md). `kestrel wait --for durable` passed for an empty home whose node was down, and the runbook's next line deletes the old data.
 - [A fill that waited for room asked for a restore](bug-waiting-fill-asked-for-a-restore.md). Beside three complete peers, a node with a nearly full disk said that no reachable disk had the state.
