@@ -49,7 +49,8 @@ fn an_archive_without_all_that_it_needs_is_refused() {
     };
     shell.rejects(&init("a", "http://127.0.0.1:1/blocks"), "CREDENTIALS_FILE");
     shell.ok(&init("a", "http://127.0.0.1:1/blocks,s3,here"));
-    shell.fails("run --home a", "s3");
+    let missing = "entry 1: `credentials` must name a file with KEY_ID:SECRET: No such file";
+    shell.fails("run --home a", missing);
     shell.write("s3", ":");
     fs::set_permissions(shell.path("s3"), Permissions::from_mode(0o644)).unwrap();
     shell.fails("run --home a", "chmod 600");
