@@ -155,7 +155,7 @@ each, at a load average of 47 to 60. With only the 1,000 honest transfers a seco
   an eighth of an equal share.
 - **New junk that is sent to a node's API** queues ahead of that node's honest transfers until it is parked. Half a
   megabyte a second from one address delayed those by [6 s at the median](../chain/attacking-freshness.md), and 43 MB at
-  once delayed one by [7 s](../bugs/mempool/bug-waking-parked-junk.md). This is [a known issue](../../docs/known-issues.md#known-issues). A
+  once delayed one by [7 s](../bugs/mempool/bug-waking-parked-junk.md). This is [a known issue](../../README.md#known-issues). A
   client with at most 16 transfers waiting passes most of the junk of a few addresses. After the first wave, the node
   [forwards little](../bugs/mempool/bug-junk-delays-other-clients.md) for an hour from addresses whose transfers do not become
   final. That also slows a sudden burst of honest ones by two rounds of forwarding. An address that mixes its junk with

@@ -127,7 +127,7 @@ them.
 ## Verdicts
 
 *Held* means that the named check found nothing, and not that nothing is there. *Broken* takes in every known bug, also
-if no run of that check met it. The open ones are [in the README](../../docs/known-issues.md#known-issues), and the fixed ones [in the
+if no run of that check met it. The open ones are [in the README](../../README.md#known-issues), and the fixed ones [in the
 journal](../README.md). *Not checked* means not by someone who wrote none of the
 node. A verdict stands until its check is repeated, even if the bugs behind it have been fixed.
 

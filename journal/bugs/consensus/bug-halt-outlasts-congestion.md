@@ -4,7 +4,7 @@
   promptly for 3 s.
 - **Main figure.** In a simulation the next try comes within 6 s of the network clearing. It could take five minutes.
 - **Status.** Fixed for delays of the network. A cause that ends with no sign is still [a known
-  issue](../../../docs/known-issues.md#known-issues).
+  issue](../../../README.md#known-issues).
 
 **How it showed.** We listed it as a cost when we added [the rests](bug-long-halt-exhausts-files.md). A test now shows
 it with four honest validators, whose messages each take two block times. Every view times out, no connection breaks,

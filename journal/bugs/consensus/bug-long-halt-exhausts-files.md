@@ -4,7 +4,7 @@
   hours, until one of them connects or can vote again. At most 128 of the engine's files are open.
 - **Main figure.** With a limit of 400 files a node aborted after 3 minutes. It now stays at 179 files for the 10
   minutes that we watched. In a simulation, a halt of a month has under 4,700 views.
-- **Status.** Fixed, at a price in availability that is a [known issue](../../../docs/known-issues.md#known-issues).
+- **Status.** Fixed, at a price in availability that is a [known issue](../../../README.md#known-issues).
 
 **How it showed.** One validator of four is down, and another abstains or withholds its `finalize` votes. Views go on,
 and nothing is final. The audit of `59d6e77` saw 1.1 to 1.6 more open files a view, until the node aborted, and it

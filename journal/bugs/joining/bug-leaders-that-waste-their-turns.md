@@ -3,7 +3,7 @@
 - **Decision.** A leader whose slices have come to nothing [is not read ahead](#with-slices), and [has little relayed until it proposes](#relays-hold-back).
   Neither skipping such leaders nor ignoring their hints had put the joiner on duty.
 - **Main figure.** Beside two such leaders of seven, a joiner on 50 Mbit/s was not on duty within 75 s. It now takes 8 s with two seeds, and 37 s with a third, against a limit of 15.
-- **Status.** [The rest](#what-remains) is still among [the known issues](../../../docs/known-issues.md#known-issues).
+- **Status.** [The rest](#what-remains) is still among [the known issues](../../../README.md#known-issues).
   The first runs had hints, which have since given way to [slices](../../consensus/streaming.md).
 
 ## How it showed

@@ -7,7 +7,7 @@
 - **Main figure.** Beside 4,000 new junk transfers a second, every batch of 20 payments took 5 to 7 s. One now takes
   5 s, and all later ones 1 s.
 - **Status.** Fixed, but for the first wave of junk in an hour, and for junk from an address that also sends valid
-  transfers. Both are [a known issue](../../../docs/known-issues.md#known-issues).
+  transfers. Both are [a known issue](../../../README.md#known-issues).
 
 **How it showed.** The audit of `59d6e77` found that [junk at a node's API](bug-waking-parked-junk.md) delays the
 node's other clients. The first fix helped only clients with at most 16 transfers waiting, and only against a few
