@@ -588,7 +588,7 @@ class Judge(common.Judge):
             )
             self.check("P193", holds, it, f"{it['path']} has {len(rows)} rows, and gave {reply}")
             if (
-                reply["searched"]
+                top
                 and "before" not in query
                 and not {"after", "next"} <= {*query, *reply}
             ):

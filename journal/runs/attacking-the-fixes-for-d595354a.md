@@ -1,6 +1,6 @@
 # Attacking `d595354a` again, and then its fixes
 
-**Three independent testers (models) found 18 more bugs in `d595354a`. Three more then found 12 in and around the fixes, among them two forks and two ways to lose data.** Five of those 12 came with a fix.
+**Three independent testers (models) found 18 more bugs in `d595354a`. Four more then found 17 in and around the fixes, among them two forks and two ways to lose data.** At least five of those 17 came with a fix.
 Every find ran on unchanged builds as separate processes, and passed with its trigger left out. The machine was shared, at a load of 200 to 1,100 on 32 cores, so no time here is a measurement.
 
 Each bug that was fixed has [an entry](../bugs/README.md). This page keeps the causes of those that were not, as their finders read them, and the leads.
@@ -16,6 +16,8 @@ Each bug that was fixed has [an entry](../bugs/README.md). This page keeps the c
 | A former primary is added again | Fail over, remove the key, lose the successor, and add the old machine while one validator is down | A census carries no terms (`node/census.rs`) |
 | `init --if-missing --accounts-file` is killed near its end | Every later run fails | The state is moved in before `config.toml`, and `adopt_state` refuses it then |
 | All nodes roll back at once beside `lost_blocks` | 12 archived blocks were not served | `d595354a` reads only the names of whole objects. Giving partial ones such a name was [the bug](../bugs/chain/bug-partial-object-passed-for-whole.md) |
+| `d595354a` rewrites a file of anchors | One run of it, for any account | It drops the field `printed_to`, and an entry without that counts as printed up to its height |
+| An old payroll with quotation marks in a reference | Run it again after the upgrade | The file is now read rightly, and so differs from the saved run (`cli/send/names.rs`) |
 
 ## What held
 

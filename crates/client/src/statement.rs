@@ -56,8 +56,7 @@ impl Statement {
     /// where it was if any lie between. A reader who had none begins here.
     pub fn bookmark(&self, before: Option<u64>) -> u64 {
         match before {
-            None if self.heights.is_empty() => self.proven.height,
-            None => *self.heights.end(),
+            None => self.proven.height.min(*self.heights.end()),
             Some(before) if before < self.listed_above || self.heights.is_empty() => before,
             Some(before) => before.max(*self.heights.end()),
         }

@@ -20,6 +20,8 @@
 
 A payment that still has its first nonce is ended by any cancel, as before, and so is every payment on a chain that continues none. The TypeScript and Python clients carry nothing over, and are unchanged.
 
-**What stays.** Payments of the same amount to the same payee share the name, so the cancel of one still ends the other, which then says so. A copy that `d595354a` runs still stops at any cancel, and so exits with 5 for what an upgraded copy pays.
+The name first covered only each row's first payee and amount. Another independent tester (a model) then ended a payment with another reference, and a split with other later parts. It now covers every part and reference.
 
-**The test** is `on_a_new_chain_a_cancel_ends_only_its_own_payment_of_those_that_are_made_anew`.
+**What stays.** Equal payments share the name, so the cancel of one still ends the other, which then says so. A copy that `d595354a` runs still stops at any cancel, and so exits with 5 for what an upgraded copy pays.
+
+**The tests** are `on_a_new_chain_a_cancel_ends_only_its_own_payment_of_those_that_are_made_anew`, and `on_a_new_chain_a_cancel_spares_a_payment_that_differs_only_in_its_reference_or_a_later_part`.

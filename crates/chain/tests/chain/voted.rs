@@ -142,6 +142,8 @@ async fn a_sets_last_block_is_not_archived_while_its_handover_cannot_be_saved() 
     // The voted blocks are settled every three seconds.
     tokio::time::sleep(Duration::from_secs(8)).await;
     assert_eq!(voted_files(&voter), 1);
+    let mut left = fs::read_dir(voter.dir.path().join("voted")).unwrap().flatten();
+    assert!(left.any(|it| it.path().extension().is_none()), "only the parity is left");
     let voter = world.start(FOLLOWER, Options { dir: Some(voter.stop()), ..Options::default() });
     assert_eq!(voter.height(), last.height() - 1);
 }

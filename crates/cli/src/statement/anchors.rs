@@ -4,7 +4,7 @@ use std::{fs::File, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use kestrel_client::{Line, Statement};
-use kestrel_ledger::{Account, Address, Anchor, ChainId, Genesis, decimal};
+use kestrel_ledger::{Account, Address, Ancestor, Anchor, ChainId, Genesis, decimal};
 use serde::{Deserialize, Serialize};
 
 use crate::{rewrite, send::files};
@@ -92,13 +92,7 @@ impl Anchors {
         let balance =
             if statement.lines.is_empty() { Some(now.balance) } else { statement.opening };
         let (chain, height) = (old.chain_id, old.bookmark());
-        let between = match genesis.ancestor(&chain).map(|it| it.height) {
-            Some(end) if end < height => {
-                format!("Its blocks above {end} are void, so take their rows back")
-            }
-            Some(end) => format!("Get its rows up to block {end} with the old genesis and --stale"),
-            None => "This chain does not continue that one".into(),
-        };
+        let between = what_is_left(genesis.ancestors(), chain, height);
         ensure!(
             old.printed_to.is_none() && (balance, nonce) == (Some(old.balance), old.nonce),
             "the last statement ended at block {height} of the chain {chain}, and this chain is not known to begin with \
@@ -113,5 +107,38 @@ impl Anchors {
         let printed_to = Some(bookmark).filter(|it| *it < height);
         self.saved.push(Saved { chain_id, address, height, balance, nonce, printed_to });
         files::replace(&self.path, &self.saved)
+    }
+}
+
+/// What a reader lacks of the `ancestors`, who has the rows of `chain` up to `height`.
+fn what_is_left(ancestors: &[Ancestor], chain: ChainId, height: u64) -> String {
+    let mut since = ancestors.iter().skip_while(|it| it.chain_id != chain);
+    let first = match since.next().map(|it| it.height) {
+        Some(end) if end < height => {
+            format!("Its blocks above {end} are void, so take their rows back")
+        }
+        Some(end) => format!("Get its rows up to block {end} with the old genesis and --stale"),
+        None => "This chain does not continue that one".into(),
+    };
+    let later = since.map(|Ancestor { chain_id, height, .. }| {
+        format!(". The chain {chain_id} came between: get its rows up to block {height} with its genesis and --stale")
+    });
+    first + &String::from_iter(later)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::Digest;
+
+    use super::*;
+
+    #[test]
+    fn every_chain_since_the_last_statement_is_named() {
+        let chains = [1, 2, 3].map(|it| ChainId([it; 32]));
+        let ancestors =
+            chains.map(|chain_id| Ancestor { chain_id, height: 9, digest: Digest([0; 32]) });
+        let advice = what_is_left(&ancestors, chains[1], 5);
+        assert!(advice.starts_with("Get its rows up to block 9"), "{advice}");
+        assert_eq!(chains.map(|it| advice.contains(&it.to_string())), [false, false, true]);
     }
 }

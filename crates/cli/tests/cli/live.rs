@@ -31,7 +31,7 @@ fn a_devnet_takes_payments_and_stops_on_ctrl_c() {
     assert_eq!(balance(&shell, &format!("{friend} --home net/node4"))["exists"], false);
     let pay = format!("send --home net/node4 --key net/spenders/0.key --to {friend} --amount");
     assert!(shell.ok(&format!("{pay} 5")).contains("final at"));
-    shell.rejects(&format!("{pay} 6 --nonce 0"), "next nonce is 1");
+    shell.fails_with(2, &format!("{pay} 6 --nonce 0"), "next nonce is 1");
     shell.fails(&format!("{pay} 1000000000"), "holds only 999999995");
     let answer = balance(&shell, &format!("{friend} --home net/node4"));
     assert_eq!((&answer["balance"], &answer["verified"]), (&"5".into(), &true.into()));

@@ -117,7 +117,7 @@ fn a_payroll_with_an_earlier_runs_rows_must_name_the_newest_such_run() {
     assert!(wallet.refusal(&pay("--once june.run --repeats may.run")).contains("--repeats june"));
     wallet.shell.write("pay.csv", format!("address,amount\n{FRIEND},2\n{FRIEND},1\n"));
     assert_eq!(wallet.shell.ok(&pay("--name june")), results);
-    wallet.shell.rejects(&pay("--name july --repeats june"), "pass --total");
+    wallet.shell.fails_with(2, &pay("--name july --repeats june"), "pass --total");
     assert_eq!(wallet.chain().paid_to(FRIEND), [1, 2, 2, 1]);
 }
 

@@ -419,6 +419,23 @@ fn on_a_new_chain_a_cancel_ends_only_its_own_payment_of_those_that_are_made_anew
 }
 
 #[test]
+fn on_a_new_chain_a_cancel_spares_a_payment_that_differs_only_in_its_reference_or_a_later_part() {
+    let also = |amount| format!("--also {PLATFORM}:{amount}");
+    for terms in [["--reference ann".into(), "--reference bob".into()], [also(5), also(6)]] {
+        let mut wallet = switched();
+        let [unwanted, owed] =
+            [0, 1].map(|it| send(1, &format!("{} --carry-over --once order{it}", terms[it])));
+        [&unwanted, &owed].into_iter().for_each(|it| drop(wallet.shell.ok(it)));
+        wallet.refound(1);
+        wallet.switch();
+        wallet.shell.ok("cancel order0 --key my.key");
+        wallet.shell.ok(&owed);
+        wallet.exit(&unwanted, 5);
+        assert_eq!(wallet.chain().paid_to(FRIEND), [1]);
+    }
+}
+
+#[test]
 fn a_bundle_waits_for_a_new_chains_switch_and_does_not_hold_up_its_key() {
     let (mut wallet, line) = (switched(), send(1, "--carry-over --reference a --name order"));
     wallet.shell.ok(&line);

@@ -196,7 +196,7 @@ fn no_row_is_paid_unless_all_are_sound_and_the_funds_suffice() {
         (format!("{}x,5", payee(0)), "line 32"),
     ] {
         shell.write("pay.csv", table(&format!("{}{last}\n", rows())));
-        shell.rejects(&pay(KEY, "run"), cause);
+        shell.fails_with(2, &pay(KEY, "run"), cause);
         assert!(!shell.path("run").exists());
     }
     shell.write("pay.csv", table(&format!("{}{1},{half}\n{1},{half}\n", rows(), payee(0))));
@@ -205,8 +205,8 @@ fn no_row_is_paid_unless_all_are_sound_and_the_funds_suffice() {
     let (without_total, total) = good.trim_end().rsplit_once("Total,").unwrap();
     let with_flag = format!("{} --total {total}", pay(KEY, "run"));
     shell.write("pay.csv", &without_total[..without_total.len() - 2]);
-    shell.rejects(&pay(KEY, "run"), "pass --total");
-    shell.rejects(&with_flag, "do not add up");
+    shell.fails_with(2, &pay(KEY, "run"), "pass --total");
+    shell.fails_with(2, &with_flag, "do not add up");
     assert!(!shell.path("run").exists());
     shell.write("pay.csv", without_total);
     let results = shell.ok(&with_flag);

@@ -589,9 +589,7 @@ fn a_payment_is_not_shown_with_the_id_of_an_equal_one_that_is_paid_in_its_place(
     scene.begin_with(transfer);
     let _whole = scene.serve();
     let again = send("--record record --once invoice --nonce 7");
-    let refused = scene.shell.output(&again);
-    let said = String::from_utf8_lossy(&refused.stderr);
-    assert!(refused.status.code() == Some(4) && said.contains("an earlier release may have made"));
+    scene.shell.fails_with(4, &again, "an earlier release may have made");
     let mut of_this_release = scene.shell.json("invoice");
     of_this_release["knows_successors"] = true.into();
     scene.shell.write("invoice", of_this_release.to_string());

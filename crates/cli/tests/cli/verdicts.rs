@@ -66,7 +66,7 @@ fn a_saved_outcome_is_reported_only_after_a_poll_and_is_never_called_unsent() {
     }
     assert_eq!(wallet.shell.ok(&format!("{PAYROLL} --stale")), results);
     wallet.shell.write("pay.csv", "address,amount\nnobody,1\n");
-    wallet.shell.rejects(PAYROLL, "may or may not be paid");
+    wallet.shell.fails_with(2, PAYROLL, "may or may not be paid");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use kestrel_ledger::{Genesis, Transfer, Unit};
 
-use super::{Row, Run};
+use super::{Row, Run, bundle::Part};
 
 /// How the salt of a cancel begins if it names a run. Any other cancel ends every payment that meets it.
 const NAMED: [u8; 4] = *b"only";
@@ -19,12 +19,15 @@ impl Target {
     pub fn of(run: &Run, genesis: &Genesis) -> Self {
         let mut salt = [0; 8];
         if !genesis.ancestors().is_empty() {
-            // A successor has the id of the payment before it, but for the nonce.
-            let word = |row: &Row| {
-                let [a, b, c, d, ..] = Transfer { nonce: 0, ..row.transfer }.id().0;
+            // A successor has the parts of the payment before it. An id covers no reference, so that stands in for the nonce.
+            let word = |Part { to, amount, reference, .. }| {
+                let text = reference.iter().flat_map(|it| it.as_str().bytes());
+                let nonce =
+                    text.fold(0_u64, |sum, it| sum.wrapping_mul(131).wrapping_add(it.into()));
+                let [a, b, c, d, ..] = Transfer { to, amount, nonce, ..run.first.transfer }.id().0;
                 u32::from_be_bytes([a, b, c, d])
             };
-            let name = run.rows().map(word).fold(0, u32::wrapping_add);
+            let name = run.parts().map(word).fold(0, u32::wrapping_add);
             salt.copy_from_slice(&[NAMED, name.to_be_bytes()].concat());
         }
         Self(salt)

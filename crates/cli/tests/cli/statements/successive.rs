@@ -173,6 +173,17 @@ fn after_a_refounding_a_statement_goes_on_from_block_one_unless_rows_of_the_old_
 }
 
 #[test]
+fn a_first_statement_of_a_month_before_the_chain_skips_no_row() {
+    let fleet = network("");
+    let shell = &fleet.shell;
+    let shop = shell.ok("keygen shop.key");
+    pay(shell, std::slice::from_ref(&shop), 2);
+    let daily = format!("{shop} --anchors anchors.json");
+    assert_eq!(places(shell, &format!("{daily} --month 2020-01")).len(), 0);
+    assert_eq!(places(shell, &daily).len(), 2);
+}
+
+#[test]
 fn two_who_sign_one_file_at_once_are_both_in_it() {
     let fleet = network("");
     let shell = &fleet.shell;
