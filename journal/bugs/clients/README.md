@@ -7,6 +7,7 @@
 - [A refounding confirmed a payment of an abandoned block](bug-abandoned-payment-confirmed.md). A saved outcome was believed if its height was kept, although the kept block was another.
 - [A device's P-256 key gave an address that nobody holds](bug-address-that-nobody-holds.md). `kestrel address --signer` printed it with a sound checksum.
 - [An error advised `--resume` with the previous command's payment](bug-advice-named-the-earlier-payment.md). A payment that was never signed could be reported as final.
+- [After two refoundings, a statement's advice skipped the chain between](bug-advice-skipped-the-chain-between.md). The error now names every chain since the last statement, each with its last block.
 - [A power cut kept the anchor and lost the rows](bug-anchor-synced-before-its-rows.md). A daily statement's file was empty after a power cut, and no later run gave its rows.
 - [A client showed a deposit, and then a balance from before it](bug-balance-below-a-deposit.md). Both clients promise never to go back to an older height, but a block that `watch` gave did not count.
 - [A balancer that takes turns kept an old block from being verified](bug-balancer-in-step-with-a-client.md). Behind a round-robin nginx with one cut-off node, no block of a retired set was ever verified, so `send` never ended and its key stayed locked.
@@ -33,6 +34,7 @@
 - [A node that was down kept a long list at its dropped height](bug-dead-node-kept-a-list-at-its-height.md). `accounts` moved on to a later height only if every URL said `gone`.
 - [The exchange missed a deposit to an address that it had not loaded](bug-deposit-before-its-address.md). The guide's program never credited what a new address was paid before its restart.
 - [A node that dripped handovers held a client](bug-dripped-handovers.md). Each true handover came after 9 s, and no other node was asked.
+- [A first statement of a month without blocks skipped all earlier rows](bug-empty-first-month-moved-the-bookmark.md). A new file of anchors now begins at the end of its first period, also if that has no block.
 - [An empty list of handovers kept a client on the wrong connection](bug-empty-handovers-kept-a-connection.md). Behind a balancer of connections, all 32 tries for the handovers could go to one node that was cut off.
 - [Requests whose time ended together each opened a connection](bug-ended-requests-opened-connections.md). On starved cores, one TypeScript client passed the shipped limit of 32 connections.
 - [An endless timeout made the Rust client panic](bug-endless-timeout-panicked.md). `with_retry_timeout(Duration::MAX)` panicked at the first call.
