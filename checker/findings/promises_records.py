@@ -587,11 +587,7 @@ class Judge(common.Judge):
                 )
             )
             self.check("P193", holds, it, f"{it['path']} has {len(rows)} rows, and gave {reply}")
-            if (
-                top
-                and "before" not in query
-                and not {"after", "next"} <= {*query, *reply}
-            ):
+            if top and "before" not in query and not {"after", "next"} <= {*query, *reply}:
                 is_fresh = self.overtaken(top, it["asked"]) <= base.STALE_S
                 self.check("P13", is_fresh, it, f"a page ended at the old height {top}")
         for stream in self.of["payments"] + self.of["watch"]:

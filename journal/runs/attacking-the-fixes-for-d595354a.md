@@ -14,6 +14,7 @@ Each bug that was fixed has [an entry](../bugs/README.md). This page keeps the c
 | A hung `data/index` | The blocks' disk reached 95% with no warning | One loop measures all disks (`node/monitor/disk.rs`), and lookups share one turn (`chain/index.rs`) |
 | A read-only `data/index` | The node is ready, and gives no statements | The index holds 64 blocks in memory, and its failure is no part of readiness |
 | A former primary is added again | Fail over, remove the key, lose the successor, and add the old machine while one validator is down | A census carries no terms (`node/census.rs`) |
+| Newcomers that have stood by halt the chain for good | Three of four new keys have homes that once ran with `--standby`, and restart after the handover. Found by a second reader of the changed tests (a model) | [A promotion now waits until its key is in office](../bugs/consensus/bug-two-homes-of-a-pending-key.md), and no gate asks whether a candidate needs one |
 | `init --if-missing --accounts-file` is killed near its end | Every later run fails | The state is moved in before `config.toml`, and `adopt_state` refuses it then |
 | All nodes roll back at once beside `lost_blocks` | 12 archived blocks were not served | `d595354a` reads only the names of whole objects. Giving partial ones such a name was [the bug](../bugs/chain/bug-partial-object-passed-for-whole.md) |
 | `d595354a` rewrites a file of anchors | One run of it, for any account | It drops the field `printed_to`, and an entry without that counts as printed up to its height |
@@ -29,6 +30,7 @@ Each bug that was fixed has [an entry](../bugs/README.md). This page keeps the c
 
 - A power cut just after `db backup` emptied its file of headers (seen). `db refound` rewrites a `config.toml` of mode 600 as 644 (seen).
 - Three keys that return on new disks, and are down from their change to the handover, may count as lost with no command to end the halt.
+- A `promote --resume` that has timed out may stay armed, and take effect later.
 - Rebooted validators that have retired stay in doubt, so three that are added again may wait for `vouch`.
 - An archive that always fails a client's read may keep a new node unready, since peers are not asked for what it lists. One on the node's own state disk may count as independent.
 - A restored node with old blocks that nothing proves may never become ready.

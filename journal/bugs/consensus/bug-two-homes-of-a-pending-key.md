@@ -12,6 +12,7 @@ and terms from before the key left lie below that.
 **Not built.** Recording the term in the coming set before the handover would keep failovers quick. But newcomers would witness for each other there, and we had no argument for that.
 
 **The cost.** A newcomer that changes its home while its change is pending counts as a lost disk at the handover. If too few others vouch, the set waits for a first home.
-So does a key's only home, if it has once run with `--standby` under that key. If the new set needs its vote at once, that takes `promote --force`, and `validator add` does not foresee it (*reasoned*).
+So does a key's only home, if it has once run with `--standby` under that key. If the new set needs its vote at once, that takes `promote --force`, and `validator add` does not foresee it.
+A second reader (a model) then found that `--force` is not always enough: if three such homes of four restart after the handover, no command ends the halt. That halt came with this fix and is open. `add` and `replace` should refuse such a home.
 
 **The tests** are `the_standby_of_a_key_that_is_yet_to_be_added_is_promoted_only_in_its_own_set` and `only_one_home_prepares_for_an_office_whatever_homes_its_key_had_before_it_left`. The model finds the standbys' fork with the old rule, in `so_did_newcomers_that_had_failed_over_before_their_handover`. It has no empty second home of a pending key.

@@ -36,6 +36,7 @@
 - [A posted stream ignored the addresses in its URL](bug-posted-stream-ignored-its-url.md). `POST /v1/payments?addresses=…` streamed everybody's payments.
 - [QUIC's window only shrank beside the fill](bug-quic-window-only-shrank.md). A cut for delay now ends with its burst, and one for loss wears off.
 - [A standby fetched nothing from its primary](bug-standby-never-called-its-primary.md). A node greets its own advertised address if that is a validator's, and uses it if another process answers.
+- [A stopped validator was said to have a closed port](bug-stopped-validator-had-a-closed-port.md). `validator list` printed `STATE PORT CLOSED` for a validator that had been stopped, and so sent its operator to a firewall.
 - [One faulty validator could take every other validator's disk](bug-validator-took-the-disks.md). Validators are now charged for the disk's time too, beyond a short wait that is free, and so are searches by hash and short subtrees.
 - [One address could shut all others out of a port](bug-work-that-could-not-wait.md). At the state port every call passes the rate limit on its own, also in a connection's first bytes.
 

@@ -16,6 +16,7 @@
 - [The index said that it had caught up just after it had lost a table](bug-index-caught-up-early.md). A search then refused at once, where it should have waited for the table to be made again.
 - [One seed of the store's interleavings never ended](bug-interleavings-feed-themselves.md). The test inserts no steps beyond 1,000 blocks, and forces the case in which merging falls behind.
 - [A node in the lab waited for all that other runs had written](bug-lab-nodes-waited-for-the-hosts-disk.md). Under the lab's shim, `syncfs` now syncs only the folder that it is given.
+- [A test lost the leaf of fees, once in sixteen runs](bug-lost-range-held-the-fees.md). `an_account_that_no_disk_has_is_named_and_stops_no_other_payment` failed in one run of CI: four validators held a payment for 140 s and never made it final.
 - [The checker blamed the nodes when the machine's clock jumped](bug-machine-clock-jumps.md). It compares blocks' timestamps with monotonic times, and took the machine's clock for steady.
 - [The checker asked for more signers than were up](bug-margin-on-a-halted-chain.md). On a halted chain, `true-margin` asks only for the validators that signed its last block and stayed up.
 - [No test could be marked as expected to fail](bug-no-expected-failures.md). An open bug has a test that runs with all others, must fail in one named way, and fails the run if it passes.

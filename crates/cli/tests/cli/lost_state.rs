@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use kestrel_client::Client;
-use kestrel_ledger::{Block, Population, Transition};
+use kestrel_ledger::{Block, Population, Transition, fees_key};
 use kestrel_node::home::read_json;
 use kestrel_store::{Config, Limit, Store, Version};
 use kestrel_trie::{Key, Position};
@@ -165,7 +165,9 @@ fn with_an_account_lost_everywhere() -> (Shell, String) {
     let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
     let (sender, range) = (people.address(0), |key: Key| Position::of(&key, 4));
     let mut others = (1..).map(|number| people.address(number));
-    let payee = others.find(|it| range(it.key()) != range(sender.key())).unwrap();
+    // Every block with a payment needs the leaf of fees, so its range must not be the lost one.
+    let needed = [sender.key(), fees_key()].map(range);
+    let payee = others.find(|it| !needed.contains(&range(it.key()))).unwrap();
     let later = others.find(|it| range(it.key()) != range(payee.key())).unwrap();
     let pay = |to| format!("send --home net/node0 --key net/spenders/0.key --to {to} --amount 5");
 

@@ -378,12 +378,13 @@ fn reports_wanted(set: &ValidatorSet) -> usize {
 fn describe_missing(signers: &Signers) -> Vec<MissingValidator> {
     let describe = |index| {
         let validator = signers.set.get(index)?;
+        let Standing { connected, closed, .. } = signers.standings[index];
         Some(MissingValidator {
             index: index as u32,
             mesh_key: validator.mesh_key,
             mesh_address: validator.mesh_address.to_string(),
-            connected: signers.standings[index].connected,
-            state_port_closed: signers.standings[index].closed,
+            connected,
+            state_port_closed: connected && closed,
         })
     };
     signers.missing().filter_map(describe).collect()
@@ -453,6 +454,19 @@ mod tests {
         let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
         let signers = Signers::new(&set, &reports, &Certified::default(), Instant::now());
         assert!(!signers.standings[6].signing);
+    }
+
+    #[test]
+    fn only_a_validator_that_is_connected_is_said_to_have_a_closed_port() {
+        let set = set_of(4);
+        let is_said_closed = |connected| {
+            let said = Standing { connected, closed: true, ..Standing::default() };
+            let reports = told(&set, &[said; 3]).reports_on(&set);
+            let reports = Vec::from_iter(reports.iter().map(Vec::as_slice));
+            let signers = Signers::new(&set, &reports, &Certified::default(), Instant::now());
+            describe_missing(&signers).iter().any(|it| it.index == 3 && it.state_port_closed)
+        };
+        assert_eq!([false, true].map(is_said_closed), [false, true]);
     }
 
     #[test]
